@@ -1,0 +1,1 @@
+"""Load generation, and the check of recorded histories against the promises."""

@@ -1,0 +1,1 @@
+"""The `splitserve` command. Modules import their role lazily, to keep `--help` fast."""

@@ -1,0 +1,28 @@
+"""The table of commands."""
+
+import logging
+import sys
+
+import typer
+
+from splitserve.errors import UserError
+
+app = typer.Typer(
+    help="Fault-tolerant split inference.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+)
+
+
+@app.callback()
+def configure_logging() -> None:
+    logging.basicConfig(format="%(asctime)s %(levelname)s %(name)s: %(message)s")
+    logging.getLogger("splitserve").setLevel(logging.INFO)
+
+
+def main() -> None:
+    try:
+        app(prog_name="splitserve")
+    except UserError as error:
+        sys.exit(f"error: {error}")

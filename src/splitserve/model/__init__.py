@@ -1,0 +1,1 @@
+"""Model configuration, weights, graph building, tokenizers and the reference run."""

@@ -1,0 +1,170 @@
+"""Messages between a gateway and a coordinator.
+
+All are one-way. A reply carries the `channel` that the gateway chose for its request, which is
+unique per connection. Every request is safe to repeat, to the same coordinator or to the next.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from splitserve.tensor.sampling import SamplingParams
+
+FinishReason = Literal["stop", "length", "cancelled"]
+RefusalCode = Literal[
+    "redundancy_exhausted", "capacity_exceeded", "session_not_found", "invalid_request"
+]
+ClusterState = Literal["healthy", "degraded", "unavailable"]
+WorkerState = Literal[
+    "healthy", "suspect", "down", "loading", "restoring", "draining", "drained", "spare", "refused"
+]
+
+
+class Message(msgspec.Struct, array_like=True, tag=True, gc=False):
+    pass
+
+
+class SessionRequest(msgspec.Struct, frozen=True):
+    """Everything that determines a session's tokens. The token log stores it."""
+
+    session_id: str  # Chosen by the gateway, so that a repeated `OpenSession` is recognized.
+    tenant: str  # A digest of the API key. Tenants share no session and no cached prefix.
+    prompt: bytes  # int32 token ids.
+    sampling: SamplingParams
+    max_tokens: int
+    stop_token_ids: tuple[int, ...]
+    metadata: bytes  # Opaque to the coordinator: what a gateway needs to format the stream.
+
+
+# Gateway to coordinator
+
+
+class OpenSession(Message):
+    """Create the session unless its id exists, and subscribe to it.
+
+    The reply is `Refused`, or `SessionSnapshot` followed by `SessionUpdates`.
+    """
+
+    channel: int
+    request: SessionRequest
+
+
+class GetSession(Message):
+    """The reply is as for `OpenSession`. A session generates only while it has a subscriber."""
+
+    channel: int
+    session_id: str
+    tenant: str
+    subscribe: bool
+
+
+class FinishSession(Message):
+    """End the session unless it has ended. The reply is `Refused` or `SessionSnapshot`."""
+
+    channel: int
+    session_id: str
+    tenant: str
+    reason: FinishReason
+
+
+class DeleteSession(Message):
+    """The reply is `Refused` or `Accepted`. Subscribers get `Refused`."""
+
+    channel: int
+    session_id: str
+    tenant: str
+
+
+class Unsubscribe(Message):
+    channel: int
+
+
+class ChangeWorker(Message):
+    """Planned work on a worker. The reply is `Refused` or `Accepted`."""
+
+    channel: int
+    action: Literal["add", "drain", "remove"]
+    name: str
+    address: str | None = None  # Required to add an unknown worker.
+
+
+# Coordinator to gateway
+
+
+class Accepted(Message):
+    channel: int
+
+
+class Refused(Message):
+    channel: int
+    code: RefusalCode
+    message: str
+
+
+class SessionSnapshot(Message):
+    """The committed state of a session."""
+
+    channel: int
+    request: SessionRequest  # As first stored.
+    token_ids: list[int]  # From position 0.
+    cached_token_count: int  # Prompt tokens found in the prefix cache.
+    finish_reason: FinishReason | None
+    pause_reason: str | None
+
+
+class SessionUpdate(msgspec.Struct, array_like=True, gc=False):
+    """Newly committed tokens or a new status. A `finish_reason` ends the subscription."""
+
+    channel: int
+    position: int  # Includes `token_ids`.
+    token_ids: list[int]  # A stop token is included.
+    finish_reason: FinishReason | None
+    pause_reason: str | None
+
+
+class SessionUpdates(Message):
+    updates: list[SessionUpdate]
+
+
+class ShardStatus(msgspec.Struct):
+    group: int
+    layers: tuple[int, int]  # The end is exclusive.
+    workers: list[str]
+
+
+class WorkerStatus(msgspec.Struct):
+    name: str
+    address: str
+    state: WorkerState
+    detail: str
+    lag_tokens: int  # Tokens whose KV another copy of the shard holds and this one lacks.
+
+
+class ClusterStatus(msgspec.Struct):
+    state: ClusterState
+    reason: str | None
+    epoch: int
+    eviction_count: int
+    shards: list[ShardStatus]
+    workers: list[WorkerStatus]
+    counters: dict[str, int]  # Since the election.
+    gauges: dict[str, float]
+
+
+class Announcement(Message):
+    """Sent by every coordinator on connection, on a change of state and every 250 ms.
+
+    The active coordinator is the one with a `status` and the highest `term` seen.
+    """
+
+    name: str
+    term: int
+    log_leader: str | None
+    model_fingerprint: str
+    context_length: int
+    status: ClusterStatus | None  # None from a standby.
+
+
+SessionCommand = OpenSession | GetSession | FinishSession | DeleteSession
+FromGateway = SessionCommand | Unsubscribe | ChangeWorker
+ToGateway = Accepted | Refused | SessionSnapshot | SessionUpdates | Announcement

@@ -1,0 +1,272 @@
+"""Messages between a coordinator and a worker.
+
+A request gets one reply or a `RemoteError`. The other messages are one-way and may be lost.
+"""
+
+import msgspec
+import numpy as np
+
+from splitserve.tensor.device import KvLayout
+
+NO_BLOCK = -1
+
+
+class Message(msgspec.Struct, array_like=True, tag=True, gc=False):
+    pass
+
+
+class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    pass
+
+
+# Device commands: requests that are safe to repeat. The reply is `Done` unless one is named.
+
+
+class Done(Message):
+    pass
+
+
+class Hello(Message):
+    """Make this connection the control connection. Refused if `term` is older than the worker's.
+
+    The reply is `WorkerInfo`.
+    """
+
+    cluster_id: str
+    term: int  # The epoch at which the coordinator was elected.
+
+
+class WorkerInfo(Message):
+    incarnation: int  # Random per process.
+    memory_limit: int
+    memory_used: int
+    self_test_digest: str
+    buffers: dict[str, int]
+    kv_pool: str | None
+    graphs: list[str]
+
+
+class AllocateBuffer(Message):
+    handle: str
+    size: int
+
+
+class FreeBuffer(Message):
+    handle: str
+
+
+class SetTensor(Message):
+    handle: str
+    offset: int
+    data: bytes
+
+
+class GetTensor(Message):
+    """The reply is `Data`."""
+
+    handle: str
+    offset: int
+    size: int
+
+
+class Data(Message):
+    data: bytes
+
+
+class CopyTensor(Message):
+    source: str
+    source_offset: int
+    target: str
+    target_offset: int
+    size: int
+    peer: int | None = None  # The member that holds `target`; None for this worker.
+
+
+class LoadBlob(Message):
+    """Put a blob in the disk cache and, unless `handle` is None, in a buffer.
+
+    The worker tries its cache, then sends `ReadBlob` to `peers`, then to the coordinator.
+    """
+
+    digest: str  # BLAKE3, hexadecimal.
+    size: int
+    handle: str | None
+    offset: int = 0
+    peers: tuple[int, ...] = ()
+
+
+class ReadBlob(Message):
+    """A worker's request to a peer or to the coordinator. The reply is `Data`."""
+
+    digest: str
+    offset: int
+    size: int
+
+
+class SetKvPool(Message):
+    """Replace the KV pool, unless it has this handle and layout. A None layout frees it."""
+
+    handle: str
+    layout: KvLayout | None
+
+
+class RegisterGraph(Message):
+    encoded_graph: bytes
+
+
+# Membership
+
+
+class Member(Record):
+    """A peer's frame is accepted only from this incarnation, at `join_epoch` or later."""
+
+    worker_id: int
+    address: str
+    incarnation: int
+    join_epoch: int
+
+
+class Configure(Message):
+    """The worker's role. Ignored unless `version` exceeds the last one, which spans terms."""
+
+    version: int
+    epoch: int
+    worker_id: int
+    graph: str  # The digest of the graph that steps run.
+    members: list[Member]  # The worker's group, with the worker itself unless it is fenced.
+    replicas: list[int]  # The members to which the worker streams the KV that it computes.
+    successors: list[int]  # The members to which it may have to forward a step.
+
+
+# Steps and KV blocks
+
+
+class BlockHeader(Record):
+    """The immutable identity of one use of a block.
+
+    Parent links replace block tables: a row names only the block that it writes.
+    """
+
+    block: int
+    generation: int  # Unique, and larger with each allocation, across terms too. 0 is unused.
+    parent: int  # The block with the preceding tokens, or NO_BLOCK.
+    parent_generation: int
+    tag: int  # Opaque to the worker; it tells a new coordinator whose tokens these are.
+
+
+class Segment(Record):
+    """Consecutive rows of one sequence within one block."""
+
+    block: int
+    generation: int
+    position: int  # Of the first row, counted from the start of the sequence.
+    row_count: int
+    sampling: bytes  # Encoded `SamplingParams` for the last row; empty for no output.
+
+
+class Step(Message):
+    """A micro-batch. Each worker on `route` replaces `inputs` with its output and forwards it.
+
+    A segment may depend on an earlier segment of the same step.
+    """
+
+    step_id: int
+    epoch: int  # A worker drops a step from before its own or its sender's `join_epoch`.
+    route: tuple[int, ...]
+    headers: list[BlockHeader]  # For the segments that start at the beginning of their block.
+    segments: list[Segment]
+    inputs: bytes
+
+
+class StepResult(Message):
+    """From the last worker of the route."""
+
+    step_id: int
+    epoch: int  # Of the step.
+    outputs: bytes  # One int32 token id per sampled segment.
+
+
+class StepRejected(Message):
+    """The worker ran no row of the step."""
+
+    step_id: int
+    epoch: int  # Of the step.
+    reason: str
+    block_states: bytes  # BLOCK_STATE of every block that failed the check.
+
+
+class BlockCopy(Record):
+    source: int
+    source_generation: int
+    token_count: int  # The worker copies fewer if fewer are valid.
+    target: BlockHeader
+
+
+class CopyBlocks(Message):
+    """Copy-on-write within one worker. Copies take effect in order, before any later step."""
+
+    copies: list[BlockCopy]
+
+
+class DropBlocks(Message):
+    """Erase each block that has exactly the given generation, and reset it to generation 0."""
+
+    blocks: list[tuple[int, int]]
+
+
+class FetchBlocks(Message):
+    """Replace the worker's catch-up queue: it pulls what it lacks of `blocks`, in order, paced."""
+
+    source: int
+    blocks: list[tuple[int, int]]  # (block, generation)
+
+
+# Progress
+
+BLOCK_STATE = np.dtype([("block", "<i4"), ("generation", "<i8"), ("valid_length", "<i2")])
+
+
+class Poll(Message):
+    """Answered at once with a `Report`, also while a step runs."""
+
+    poll_id: int
+    since: int  # The last `Report.change_count` received; 0 asks for the whole inventory.
+    probe: list[int]  # Members to ping, which then list this worker in `Report.probed_by`.
+
+
+class FinishedStep(Record):
+    step_id: int
+    row_count: int
+    duration_us: int  # On the device, without the time in the queue.
+    age_us: int  # Since it finished.
+
+
+class Report(Message):
+    poll_id: int
+    configuration_version: int
+    change_count: int  # At least 1; it grows with each change to any block.
+    block_states: bytes  # BLOCK_STATE of the blocks changed after `since`; for 0, of those in use.
+    headers: list[BlockHeader] | None  # Of the blocks in use if `since` was 0, else None.
+    pending_steps: list[int]  # Received and not finished, oldest first.
+    running_us: int  # How long the first pending step has been first.
+    running_row_count: int
+    finished_steps: list[FinishedStep]  # Since the previous report.
+    probed_by: list[int]  # Since the previous report.
+    fetch_backlog: int  # Blocks left in the catch-up queue.
+    step_count: int
+    overrun_count: int  # Steps whose kernels outlasted the emulated step time.
+
+
+DeviceCommand = (
+    AllocateBuffer
+    | FreeBuffer
+    | SetTensor
+    | GetTensor
+    | CopyTensor
+    | LoadBlob
+    | SetKvPool
+    | RegisterGraph
+)
+ControlMessage = Configure | Step | CopyBlocks | DropBlocks | FetchBlocks | Poll
+WorkerEvent = StepResult | StepRejected | Report
+FromWorker = WorkerEvent | WorkerInfo | Done | Data | ReadBlob

@@ -1,0 +1,1 @@
+"""Graphs, the device interface and the bit-exact CPU kernels."""

@@ -1,0 +1,1 @@
+"""The replicated token log, the election and the supervisor of an etcd member."""

@@ -1,0 +1,1 @@
+"""The worker: a remote device that knows nothing of models, sessions or placement."""
