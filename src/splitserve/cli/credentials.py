@@ -1,0 +1,26 @@
+"""`splitserve credentials`: the files for mutual TLS between nodes."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from splitserve.cli.options import parse_list
+from splitserve.rpc.tls import create_credentials
+
+app = typer.Typer(help="Manage the credentials for mutual TLS between nodes.", no_args_is_help=True)
+
+
+@app.command("create")
+def write_credentials(
+    directory: Annotated[Path, typer.Argument(metavar="DIR", help="Output directory.")],
+    hosts: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--host", help="Host name or IP address of a log node; etcd verifies it. Repeatable."
+        ),
+    ] = None,
+) -> None:
+    """Create a cluster's credentials. Existing files are never overwritten."""
+    create_credentials(directory, parse_list(",".join(hosts or [])))
+    typer.echo(f"Created {directory}. Copy it to every node and pass it as --credentials.")

@@ -1,0 +1,200 @@
+"""A symmetric connection that carries one-way messages, requests and replies."""
+
+import asyncio
+import logging
+import socket
+from collections.abc import Callable
+from typing import Any, Protocol, cast
+
+import msgspec
+
+from splitserve.rpc.address import format_address
+from splitserve.rpc.frame import (
+    MAX_BODY_SIZE,
+    MAX_REQUEST_ID,
+    Envelope,
+    FrameDecoder,
+    FrameKind,
+    ProtocolError,
+    encode_frame,
+)
+
+logger = logging.getLogger(__name__)
+
+MAX_WRITE_BUFFER_SIZE = 2 * MAX_BODY_SIZE
+# The kernel drops a connection whose peer acknowledges nothing for this long. Reconnecting after
+# a partition is faster than waiting for TCP's exponential retransmission backoff.
+TCP_TIMEOUT_S = 4
+
+_TCP_OPTIONS = {
+    "TCP_NODELAY": 1,
+    "TCP_KEEPIDLE": 1,
+    "TCP_KEEPALIVE": 1,  # The macOS name of TCP_KEEPIDLE.
+    "TCP_KEEPINTVL": 1,
+    "TCP_KEEPCNT": TCP_TIMEOUT_S - 1,
+    "TCP_USER_TIMEOUT": TCP_TIMEOUT_S * 1000,
+}
+
+_encode_body = msgspec.msgpack.Encoder().encode
+
+
+class RemoteError(Exception):
+    """The peer answered a request with an error."""
+
+
+class Handler(Protocol):
+    """Callbacks from the event loop. An exception is logged and closes only that connection."""
+
+    def handle_open(self, connection: "Connection") -> None:
+        """Called once, before any message, and before `Endpoint.connect` returns."""
+
+    def handle_message(self, connection: "Connection", envelope: Envelope) -> None:
+        """Called for each one-way message and request, in the order sent."""
+
+    def handle_close(self, connection: "Connection") -> None:
+        """Called once, last, and never from inside `close` or a send method."""
+
+
+class SenderIdentity(Protocol):
+    """The values stamped on each outgoing frame."""
+
+    epoch: int
+    incarnation: int
+
+
+class Connection(asyncio.BufferedProtocol):
+    """Created by an `Endpoint`. Not thread-safe."""
+
+    _transport: asyncio.Transport
+
+    def __init__(self, sender: SenderIdentity, incoming_type: Any, handler: Handler) -> None:
+        self.is_open = False
+        self.close_reason = ""
+        self.peer_address = "unknown address"
+        self._sender = sender
+        self._handler = handler
+        self._decoder = FrameDecoder(incoming_type)
+        self._has_received_data = False
+        self._last_request_id = 0
+        self._pending_replies: dict[int, asyncio.Future[Envelope | None]] = {}
+        self._closed = asyncio.Event()
+
+    def send_message(self, message: Any) -> None:
+        """Send a one-way message, or drop it if the connection is closed."""
+        self._send_frame(FrameKind.MESSAGE, 0, message)
+
+    async def send_request(self, message: Any) -> Any:
+        """Return the reply, or raise `RemoteError` or `ConnectionError`. Has no timeout."""
+        reply = None
+        if self.is_open:
+            request_id = self._last_request_id = self._last_request_id % MAX_REQUEST_ID + 1
+            future = self._pending_replies[request_id] = asyncio.get_running_loop().create_future()
+            try:
+                self._send_frame(FrameKind.MESSAGE, request_id, message)
+                reply = await future
+            finally:
+                del self._pending_replies[request_id]
+        if reply is None:
+            raise ConnectionError(f"connection to {self.peer_address}: {self.close_reason}")
+        if reply.kind == FrameKind.ERROR:
+            raise RemoteError(reply.message)
+        return reply.message
+
+    def send_reply(self, request_id: int, message: Any) -> None:
+        self._send_frame(FrameKind.REPLY, request_id, message)
+
+    def send_error(self, request_id: int, text: str) -> None:
+        self._send_frame(FrameKind.ERROR, request_id, text)
+
+    def close(self, reason: str = "closed by this node") -> None:
+        """Close without waiting for the peer. Frames not yet passed to the kernel are lost."""
+        if self.is_open:
+            self._mark_closed(reason)
+            self._transport.abort()
+
+    async def wait_closed(self) -> None:
+        """Return once `Handler.handle_close` has run."""
+        await self._closed.wait()
+
+    # asyncio.BufferedProtocol
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self.is_open = True
+        if peer_name := transport.get_extra_info("peername"):
+            self.peer_address = format_address(*peer_name[:2])
+            _configure_socket(transport.get_extra_info("socket"))
+        self._call_handler(self._handler.handle_open)
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._decoder.get_buffer()
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self._has_received_data = True
+        self._decoder.commit_bytes(nbytes)
+        try:
+            while self.is_open and (envelope := self._decoder.decode_frame()) is not None:
+                if envelope.kind == FrameKind.MESSAGE:
+                    self._call_handler(self._handler.handle_message, envelope)
+                elif (future := self._pending_replies.get(envelope.request_id)) is not None:
+                    _resolve_reply(future, envelope)
+        except ProtocolError as error:
+            self._close_with_warning(str(error))
+
+    def eof_received(self) -> None:
+        self.close(self._describe_loss(None))
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if self.is_open:
+            self._mark_closed(self._describe_loss(exc))
+        if self.close_reason:  # Empty if the TLS handshake failed: the connection never opened.
+            self._call_handler(self._handler.handle_close)
+        self._closed.set()
+
+    def _send_frame(self, kind: FrameKind, request_id: int, message: Any) -> None:
+        # A failed transport is closing for one loop iteration before `connection_lost`.
+        if not self.is_open or self._transport.is_closing():
+            return
+        sender = self._sender
+        self._transport.write(
+            encode_frame(kind, sender.epoch, sender.incarnation, request_id, _encode_body(message))
+        )
+        if self._transport.get_write_buffer_size() > MAX_WRITE_BUFFER_SIZE:
+            self._close_with_warning(
+                f"write buffer exceeds {MAX_WRITE_BUFFER_SIZE} bytes: the peer is not reading"
+            )
+
+    def _call_handler(self, callback: Callable[..., None], *arguments: Envelope) -> None:
+        try:
+            callback(self, *arguments)
+        except Exception as error:
+            logger.exception("handler failed on the connection to %s", self.peer_address)
+            self.close(f"handler raised {type(error).__name__}")
+
+    def _close_with_warning(self, reason: str) -> None:
+        logger.warning("closing the connection to %s: %s", self.peer_address, reason)
+        self.close(reason)
+
+    def _mark_closed(self, reason: str) -> None:
+        self.is_open = False
+        self.close_reason = reason
+        for future in self._pending_replies.values():
+            _resolve_reply(future, None)
+
+    def _describe_loss(self, error: Exception | None) -> str:
+        reason = str(error or "") or "closed by the peer"
+        if self._has_received_data:
+            return reason
+        return f"{reason} before any data arrived; check the address and --credentials"
+
+
+def _resolve_reply(future: asyncio.Future[Envelope | None], reply: Envelope | None) -> None:
+    if not future.done():  # A cancelled request stays registered until its task runs.
+        future.set_result(reply)
+
+
+def _configure_socket(tcp_socket: socket.socket) -> None:
+    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for name, value in _TCP_OPTIONS.items():
+        if hasattr(socket, name):  # The set of options depends on the platform.
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)

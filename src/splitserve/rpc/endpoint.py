@@ -1,0 +1,107 @@
+"""A node's identity on the network: it listens, connects and reconnects."""
+
+import asyncio
+import os
+import secrets
+import ssl
+import time
+from collections.abc import Callable
+from functools import partial
+from typing import Any, NoReturn
+
+from splitserve.errors import UserError
+from splitserve.rpc.address import format_address, parse_address
+from splitserve.rpc.connection import Connection, Handler
+from splitserve.rpc.tls import Credentials, require_credentials
+
+CONNECT_TIMEOUT_S = 2.0  # Includes the TLS handshake.
+MIN_BACKOFF_S = 0.01
+MAX_BACKOFF_S = 0.2
+LISTEN_BACKLOG = 1024
+
+
+class Endpoint:
+    """`incoming_type` is the msgspec type of all that peers may send, replies included."""
+
+    def __init__(
+        self, incoming_type: Any, credentials: Credentials | None, incarnation: int | None = None
+    ) -> None:
+        self.epoch = 0
+        self.incarnation = secrets.randbits(63) if incarnation is None else incarnation
+        self._incoming_type = incoming_type
+        self._credentials = credentials
+        self._client_context = credentials.create_client_context() if credentials else None
+
+    async def listen(self, host: str, port: int, handler: Handler) -> asyncio.Server:
+        """Accept connections. Closing the returned server leaves accepted connections open."""
+        require_credentials(host, self._credentials)
+        context = self._credentials.create_server_context() if self._credentials else None
+        try:
+            return await asyncio.get_running_loop().create_server(
+                partial(Connection, self, self._incoming_type, handler),
+                host,
+                port,
+                backlog=LISTEN_BACKLOG,
+                ssl=context,
+                ssl_handshake_timeout=CONNECT_TIMEOUT_S if context else None,
+            )
+        except OSError as error:
+            raise UserError(
+                f"cannot listen on {format_address(host, port)}: {_describe_error(error)}"
+            ) from error
+
+    async def connect(self, address: str, handler: Handler) -> Connection:
+        """Connect within `CONNECT_TIMEOUT_S`, or raise `OSError`."""
+        host, port = parse_address(address)
+        try:
+            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                _, connection = await asyncio.get_running_loop().create_connection(
+                    partial(Connection, self, self._incoming_type, handler),
+                    host,
+                    port,
+                    ssl=self._client_context,
+                )
+        except TimeoutError:
+            raise TimeoutError(f"connection attempt timed out ({CONNECT_TIMEOUT_S:g} s)") from None
+        return connection
+
+    async def maintain_connection(
+        self, address: str, handler: Handler, on_failure: Callable[[str], None] | None = None
+    ) -> NoReturn:
+        """Keep one connection to `address` open until cancelled.
+
+        `on_failure` gets the reason for each failed attempt and each lost connection.
+        """
+        backoff_s = MIN_BACKOFF_S
+        while True:
+            start_time = time.monotonic()
+            try:
+                connection = await self.connect(address, handler)
+            except OSError as error:
+                reason = _describe_error(error)
+            else:
+                try:
+                    await connection.wait_closed()
+                finally:
+                    connection.close()
+                reason = connection.close_reason
+            if on_failure is not None:
+                on_failure(reason)
+            if time.monotonic() - start_time > MAX_BACKOFF_S:
+                backoff_s = MIN_BACKOFF_S
+            await asyncio.sleep(backoff_s)
+            backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
+
+
+def _describe_error(error: OSError) -> str:
+    if isinstance(error, ssl.SSLCertVerificationError):
+        return (
+            f"the peer's certificate was rejected ({error.verify_message}); "
+            "all nodes need the same --credentials"
+        )
+    if isinstance(error, ssl.SSLError | ConnectionResetError):
+        detail = getattr(error, "reason", None) or "connection reset"
+        return f"handshake failed ({detail}); check the address and the peer's --credentials"
+    if error.errno is not None and error.errno > 0:  # Negative values are resolver errors.
+        return os.strerror(error.errno).lower()
+    return error.strerror or str(error)
