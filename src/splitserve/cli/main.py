@@ -5,6 +5,7 @@ import sys
 
 import typer
 
+from splitserve.cli import credentials
 from splitserve.errors import UserError
 
 app = typer.Typer(
@@ -13,6 +14,7 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,
 )
+app.add_typer(credentials.app, name="credentials")
 
 
 @app.callback()
