@@ -1,0 +1,93 @@
+"""Loading a model by its specification, and dividing it into shards."""
+
+from collections.abc import Mapping
+from functools import partial
+
+from splitserve.model import checkpoint, llama, synthetic
+from splitserve.model.config import ModelConfig, parse_config
+from splitserve.model.digest_cache import hash_value
+from splitserve.model.files import ModelFiles
+from splitserve.model.shard import Shard, WeightBuffer
+from splitserve.model.weights import (
+    PackedTensors,
+    SourceTensor,
+    compute_packing_version,
+    create_buffer,
+)
+from splitserve.tensor.device import KvLayout
+from splitserve.tensor.graph import Weight, encode_graph
+
+DEFAULT_BLOCK_SIZE = 256
+
+
+class Model:
+    """A configuration and tensors that are read on demand. It holds no weights in memory."""
+
+    def __init__(
+        self,
+        name: str,
+        config: ModelConfig,
+        tensors: Mapping[str, SourceTensor],
+        content_id: object,
+        layer_bytes: int = 0,
+    ) -> None:
+        """`content_id` identifies the values of `tensors`. Layers are padded to `layer_bytes`."""
+        self.name = name
+        self.config = config
+        self._tensors = tensors
+        self._layer_bytes = layer_bytes
+        tensor_types = [(key, tensors[key].type) for key in llama.list_tensors(config)]
+        identity = (config, tensor_types, content_id, layer_bytes, compute_packing_version())
+        self.fingerprint = hash_value(identity)[:32]
+
+    def build_shard(
+        self,
+        layers: range,
+        block_count: int,
+        block_size: int = DEFAULT_BLOCK_SIZE,
+        *,
+        include_padding: bool = True,
+    ) -> Shard:
+        """Describe the buffers, KV pool and graph of `layers`, without reading any weights."""
+        config = self.config
+        if layers.step != 1 or not 0 <= layers.start < layers.stop <= config.layer_count:
+            raise ValueError(f"expected consecutive layers below {config.layer_count}: {layers}")
+
+        buffers: dict[str, WeightBuffer] = {}
+        weights: dict[str, Weight] = {}
+        for group, shapes in llama.list_tensor_groups(config, layers).items():
+            handle = f"{self.fingerprint}.{group}"
+            packed = PackedTensors(handle, {name: self._tensors[name] for name in shapes})
+            buffers[group] = create_buffer(handle, packed.size, packed.read_range)
+            weights |= packed.weights
+
+        for layer in layers if include_padding else ():
+            size = self._layer_bytes - buffers[f"layer-{layer}"].size
+            if size > 0:
+                group = f"padding-{layer}"
+                read_range = partial(synthetic.generate_bytes, group)
+                buffers[group] = create_buffer(f"{self.fingerprint}.{group}", size, read_range)
+
+        return Shard(
+            tuple(buffers.values()),
+            KvLayout(block_count, block_size, len(layers), config.kv_head_count, config.head_size),
+            encode_graph(llama.build_graph(config, layers, weights)),
+        )
+
+
+def load_model(spec: str) -> Model:
+    """Load `synthetic:NAME`, a directory or a Hugging Face id, or raise `UserError`.
+
+    The first call for a checkpoint downloads and hashes its files. Later calls read only headers.
+    """
+    if spec.startswith(synthetic.SPEC_PREFIX):
+        profile = synthetic.get_profile(spec)
+        tensors = synthetic.create_tensors(profile.config)
+        return Model(
+            spec, profile.config, tensors, synthetic.GENERATOR_VERSION, profile.layer_bytes
+        )
+    files = ModelFiles(spec)
+    config = parse_config(files.read_json("config.json"))
+    parts = checkpoint.open_checkpoint(files)
+    tensors = checkpoint.collect_tensors(parts, config)
+    return Model(files.name, config, tensors, [part.get_digest() for part in parts])

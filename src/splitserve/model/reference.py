@@ -1,0 +1,104 @@
+"""The single-machine run that defines the correct output.
+
+It shares the graph and the kernels with the cluster, but no scheduler, RPC, log or replication.
+"""
+
+import sys
+from collections.abc import Iterator
+from typing import Any, TypedDict
+
+import numpy as np
+
+from splitserve.model.loader import DEFAULT_BLOCK_SIZE, load_model
+from splitserve.model.request import Generation, parse_generation
+from splitserve.model.shard import Shard
+from splitserve.model.tokenizer import load_tokenizer
+from splitserve.tensor.cpu import CpuDevice
+from splitserve.tensor.device import Batch, Device
+
+_PREFILL_ROW_COUNT = 256
+
+
+class Completion(TypedDict):
+    token_ids: list[int]
+    text: str
+
+
+def load_shard(device: Device, shard: Shard) -> str:
+    """Put the weights, KV pool and graph of `shard` on `device`. Return the graph's digest."""
+    for buffer in shard.buffers:
+        device.allocate_buffer(buffer.handle, buffer.size)
+        for blob in buffer.blobs:
+            device.write_buffer(buffer.handle, blob.offset, blob.read_data())
+    device.set_kv_pool(shard.kv_layout)
+    return device.register_graph(shard.encoded_graph)
+
+
+class Reference:
+    """Runs one sequence at a time, and keeps the KV of the prefix shared with the previous one."""
+
+    def __init__(self, spec: str, thread_count: int = 1) -> None:
+        self._tokenizer = load_tokenizer(spec)
+        model = load_model(spec)
+        block_count = -(-model.config.context_length // DEFAULT_BLOCK_SIZE)
+        layers = range(model.config.layer_count)
+        shard = model.build_shard(layers, block_count, include_padding=False)
+        self._device = CpuDevice(memory_limit=sys.maxsize, thread_count=thread_count)
+        self._graph = load_shard(self._device, shard)
+        self._block_tables = np.arange(block_count, dtype=np.int32).reshape(1, -1)
+        self._computed_tokens: list[int] = []  # The tokens whose KV the pool holds.
+
+    def complete_request(self, body: dict[str, Any]) -> Completion:
+        """Answer a completion body, or a chat body if it has `messages`. Raises `RequestError`."""
+        generation = parse_generation(
+            body,
+            self._tokenizer,
+            chat=body.get("messages") is not None,
+            context_length=self._tokenizer.context_length,
+        )
+        decoder = self._tokenizer.create_decoder(generation.stop)
+        token_ids, pieces = [], []
+        for token_id in self._generate_tokens(generation):
+            token_ids.append(token_id)
+            pieces.append(decoder.push_token(token_id))
+            if decoder.stopped or token_id in generation.stop_token_ids:
+                break
+        return {"token_ids": token_ids, "text": "".join(pieces) + decoder.flush_text()}
+
+    def _generate_tokens(self, generation: Generation) -> Iterator[int]:
+        # The prompt's last token always runs, because its logits are not kept.
+        shared_count = _count_shared_tokens(self._computed_tokens, generation.prompt[:-1])
+        del self._computed_tokens[shared_count:]
+        pending_tokens = generation.prompt[shared_count:]
+        while len(pending_tokens) > _PREFILL_ROW_COUNT:
+            self._run_tokens(pending_tokens[:_PREFILL_ROW_COUNT], sampling=None)
+            del pending_tokens[:_PREFILL_ROW_COUNT]
+
+        sampling = generation.sampling.encode()
+        for _ in range(generation.max_tokens):
+            token_id = int.from_bytes(self._run_tokens(pending_tokens, sampling), "little")
+            yield token_id
+            pending_tokens = [token_id]
+
+    def _run_tokens(self, token_ids: list[int], sampling: bytes | None) -> bytes:
+        """Append `token_ids` to the sequence. With `sampling`, return the next token id."""
+        start, row_count = len(self._computed_tokens), len(token_ids)
+        batch = Batch(
+            inputs=np.array(token_ids, np.int32).tobytes(),
+            positions=np.arange(start, start + row_count, dtype=np.int32),
+            table_indices=np.zeros(row_count, np.int32),
+            block_tables=self._block_tables,
+            write_mask=np.ones(row_count, np.bool_),
+            output_rows=np.array([row_count - 1] if sampling else [], np.int32),
+            sampling=[sampling] if sampling else [],
+        )
+        output = self._device.run_graph(self._graph, batch)
+        self._computed_tokens += token_ids
+        return output
+
+
+def _count_shared_tokens(left: list[int], right: list[int]) -> int:
+    for index, (left_token, right_token) in enumerate(zip(left, right, strict=False)):
+        if left_token != right_token:
+            return index
+    return min(len(left), len(right))
