@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from splitserve.cli import credentials
+from splitserve.cli import credentials, log
 from splitserve.errors import UserError
 
 app = typer.Typer(
@@ -14,6 +14,7 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,
 )
+app.command("log")(log.run_log)
 app.add_typer(credentials.app, name="credentials")
 
 

@@ -9,28 +9,28 @@ class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False, tag_field="k
     pass
 
 
-class SessionOpened(Entry, tag=0):
+class SessionOpened(Entry, frozen=True, tag=0):
     tag: int  # Identifies the session in later entries and in KV blocks. Never reused.
     request: SessionRequest
     cached_token_count: int
 
 
-class TokenAppended(Entry, tag=1):
+class TokenAppended(Entry, frozen=True, tag=1):
     tag: int
     position: int  # Includes this token, so the first is 1.
     token_id: int
 
 
-class SessionFinished(Entry, tag=2):
+class SessionFinished(Entry, frozen=True, tag=2):
     tag: int
     reason: FinishReason
 
 
-class SessionDeleted(Entry, tag=3):
+class SessionDeleted(Entry, frozen=True, tag=3):
     tag: int
 
 
-class EpochAdvanced(Entry, tag=4):
+class EpochAdvanced(Entry, frozen=True, tag=4):
     """Raises the epoch by one and replaces the cluster state, which is opaque to the log."""
 
     epoch: int

@@ -1,0 +1,204 @@
+"""A client for etcd's JSON gateway that prefers the leader and hedges across members."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import math
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Self, TypeVar
+
+import aiohttp
+import msgspec
+
+from splitserve.errors import UserError
+from splitserve.rpc.address import format_address, parse_address
+from splitserve.rpc.tls import Credentials, require_credentials
+from splitserve.tokenlog.etcd_messages import MembersResponse, Request, Response, StatusResponse
+
+logger = logging.getLogger(__name__)
+
+REQUEST_TIMEOUT_S = 3.0
+HEDGE_DELAY_S = 0.15
+RETRY_DELAY_S = 0.05
+STATUS_TIMEOUT_S = 0.35
+MEMBER_LIST_TIMEOUT_S = 0.15
+WARNING_INTERVAL_S = 5.0
+MAX_HEALTHY_LAG = 500  # Raft entries that a healthy member may have left to apply.
+
+ResponseT = TypeVar("ResponseT", bound=Response)
+ResultT = TypeVar("ResultT")
+
+
+class EtcdError(Exception):
+    """A request failed or timed out. A write may have been applied, or may be applied later."""
+
+
+def format_url(endpoint: str, credentials: Credentials | None) -> str:
+    """Return the URL for `endpoint`. Plain text to a remote host requires an explicit `http://`."""
+    if endpoint.startswith(("http://", "https://")):
+        return endpoint.rstrip("/")
+    host, port = parse_address(endpoint)
+    require_credentials(host, credentials)
+    return f"{'https' if credentials else 'http'}://{format_address(host, port)}"
+
+
+def create_http_session(credentials: Credentials | None) -> aiohttp.ClientSession:
+    connector = aiohttp.TCPConnector(
+        ssl=credentials.create_client_context() if credentials else True,
+        limit=0,  # Requests to a hung member must not exhaust a pool that the others share.
+    )
+    return aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar())
+
+
+class EtcdClient:
+    """An async context manager. Each endpoint is `host:port` or a URL."""
+
+    def __init__(self, endpoints: Sequence[str], credentials: Credentials | None) -> None:
+        if not endpoints:
+            raise UserError("the list of etcd endpoints is empty")
+        self._urls = [format_url(endpoint, credentials) for endpoint in endpoints]
+        self._credentials = credentials
+        self._preferred_url = self._urls[0]
+        self._raft_term = 0
+        self._member_names: dict[str, str] = {}
+        self._status_poll: asyncio.Task[list[StatusResponse]] | None = None
+        self._last_warning_time = -math.inf
+
+    async def __aenter__(self) -> Self:
+        self._session = create_http_session(self._credentials)
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        if self._status_poll:
+            self._status_poll.cancel()
+        await self._session.close()
+
+    async def send_request(
+        self,
+        path: str,
+        request: Request,
+        response_type: type[ResponseT],
+        *,
+        timeout_s: float = REQUEST_TIMEOUT_S,
+        hedge_delay_s: float = HEDGE_DELAY_S,
+    ) -> ResponseT:
+        """Return the first successful response to `request`, which must be safe to repeat.
+
+        The next member gets a copy after each failure and after each `hedge_delay_s`. Earlier
+        attempts stay open, so a slow cluster still makes progress.
+        """
+        body = msgspec.json.encode(request)
+        start = self._urls.index(self._preferred_url)
+        urls = itertools.cycle(self._urls[start:] + self._urls[:start])
+        attempts: dict[asyncio.Task[ResponseT | EtcdError], str] = {}
+        errors: dict[str, EtcdError] = {}
+        deadline = time.monotonic() + timeout_s
+        try:
+            while len(errors) < len(self._urls):
+                remaining_s = deadline - time.monotonic()
+                if remaining_s <= 0:
+                    errors = dict.fromkeys(attempts.values(), EtcdError("timed out")) | errors
+                    break
+                url = next(urls)
+                attempts[asyncio.create_task(self._post_json(url, path, body, response_type))] = url
+                completed, _ = await asyncio.wait(
+                    attempts,
+                    timeout=min(hedge_delay_s, remaining_s),
+                    return_when=asyncio.FIRST_COMPLETED,
+                )
+                for attempt in completed:
+                    url, result = attempts.pop(attempt), attempt.result()
+                    if not isinstance(result, EtcdError):
+                        self._track_leader(url, result.header.raft_term)
+                        return result
+                    errors[url] = result
+        finally:
+            for attempt in attempts:
+                attempt.cancel()
+        details = "; ".join(f"{url}: {error}" for url, error in errors.items())
+        raise EtcdError(f"etcd request {path} failed ({details})")
+
+    async def retry_operation(self, operation: Callable[[], Awaitable[ResultT]]) -> ResultT:
+        """Repeat `operation` until it raises no `EtcdError`, however long the outage lasts."""
+        while True:
+            try:
+                return await operation()
+            except EtcdError as error:
+                if time.monotonic() - self._last_warning_time > WARNING_INTERVAL_S:
+                    self._last_warning_time = time.monotonic()
+                    logger.warning("%s; retrying", error)
+            await asyncio.sleep(RETRY_DELAY_S)
+
+    async def get_statuses(self) -> list[StatusResponse]:
+        """Return the status of each member that responds within `STATUS_TIMEOUT_S`."""
+        return await asyncio.shield(self._start_status_poll())
+
+    async def get_leader_name(self) -> str | None:
+        statuses = [status for status in await self.get_statuses() if status.leader]
+        if not statuses:
+            return None
+        leader_id = max(statuses, key=lambda status: status.raft_term).leader
+        if leader_id not in self._member_names:
+            with contextlib.suppress(EtcdError):
+                response = await self.send_request(
+                    "cluster/member/list", {}, MembersResponse, timeout_s=MEMBER_LIST_TIMEOUT_S
+                )
+                self._member_names = {item.id: item.name for item in response.members if item.name}
+        return self._member_names.get(leader_id)
+
+    async def count_healthy_members(self) -> tuple[int, int]:
+        """Return the number of caught-up voters that respond, and the number of endpoints."""
+        statuses = await self.get_statuses()
+        commit_index = max((status.raft_index for status in statuses), default=0)
+        healthy_count = sum(
+            commit_index - status.raft_applied_index <= MAX_HEALTHY_LAG
+            for status in statuses
+            if status.leader and not status.is_learner and not status.errors
+        )
+        return healthy_count, len(self._urls)
+
+    def _track_leader(self, responding_url: str, raft_term: int) -> None:
+        if responding_url != self._preferred_url or raft_term > self._raft_term:
+            self._preferred_url = responding_url
+            self._raft_term = max(raft_term, self._raft_term)
+            self._start_status_poll()
+
+    def _start_status_poll(self) -> asyncio.Task[list[StatusResponse]]:
+        if self._status_poll is None or self._status_poll.done():
+            self._status_poll = asyncio.create_task(self._poll_members())
+        return self._status_poll
+
+    async def _poll_members(self) -> list[StatusResponse]:
+        statuses = await asyncio.gather(*map(self._poll_member, self._urls))
+        return [status for status in statuses if status]
+
+    async def _poll_member(self, url: str) -> StatusResponse | None:
+        try:
+            async with asyncio.timeout(STATUS_TIMEOUT_S):
+                status = await self._post_json(url, "maintenance/status", b"{}", StatusResponse)
+        except TimeoutError:
+            return None
+        if isinstance(status, EtcdError):
+            return None
+        if status.leader == status.header.member_id and status.raft_term >= self._raft_term:
+            self._preferred_url, self._raft_term = url, status.raft_term
+        return status
+
+    async def _post_json(
+        self, url: str, path: str, body: bytes, response_type: type[ResponseT]
+    ) -> ResponseT | EtcdError:
+        """Errors are returned, not raised, because nothing awaits an abandoned attempt."""
+        try:
+            async with self._session.post(
+                f"{url}/v3/{path}", data=body, allow_redirects=False
+            ) as response:
+                content = await response.read()
+            if response.status != 200:
+                reason = content[:200].decode(errors="replace").strip()
+                return EtcdError(f"HTTP {response.status} {reason}")
+            # 64-bit integers arrive as strings, which only the lax mode converts.
+            return msgspec.json.decode(content, type=response_type, strict=False)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            return EtcdError(f"{type(error).__name__}: {error}")

@@ -1,0 +1,80 @@
+"""The subset of etcd's v3 JSON API that the token log uses.
+
+msgspec encodes `bytes` as base64, as the API requires. etcd omits fields with a zero value.
+"""
+
+from typing import Any
+
+import msgspec
+
+MAX_OPERATION_COUNT = 128  # The default of etcd's --max-txn-ops.
+
+Request = dict[str, Any]
+
+
+def get_prefix_end(prefix: bytes) -> bytes:
+    """Return the lowest key above all keys that start with the ASCII string `prefix`."""
+    return prefix[:-1] + bytes([prefix[-1] + 1])
+
+
+def select_key(key: bytes) -> Request:
+    return {"key": key}
+
+
+def select_prefix(prefix: bytes) -> Request:
+    return {"key": prefix, "range_end": get_prefix_end(prefix)}
+
+
+class ResponseHeader(msgspec.Struct, frozen=True):
+    member_id: str = ""
+    revision: int = 0
+    raft_term: int = 0
+
+
+class Response(msgspec.Struct):
+    header: ResponseHeader = ResponseHeader()
+
+
+class KeyValue(msgspec.Struct, gc=False):
+    key: bytes
+    mod_revision: int
+    value: bytes = b""
+
+
+class RangeResponse(Response):
+    kvs: list[KeyValue] = []
+    more: bool = False
+
+
+class OperationResponse(msgspec.Struct):
+    response_range: RangeResponse | None = None
+
+
+class TransactionResponse(Response):
+    succeeded: bool = False
+    responses: list[OperationResponse] = []
+
+    def get_ranges(self) -> list[list[KeyValue]]:
+        """Return the result of each range operation, in request order."""
+        return [item.response_range.kvs for item in self.responses if item.response_range]
+
+
+class StatusResponse(Response, rename="camel"):
+    leader: str = ""
+    raft_term: int = 0
+    raft_index: int = 0  # The commit index.
+    raft_applied_index: int = 0
+    is_learner: bool = False
+    db_size: int = 0
+    db_size_in_use: int = 0
+    errors: list[str] = []
+
+
+class Member(msgspec.Struct):
+    id: str = msgspec.field(name="ID")
+    name: str = ""
+    peer_urls: list[str] = msgspec.field(name="peerURLs", default_factory=list)
+
+
+class MembersResponse(Response):
+    members: list[Member] = []

@@ -1,0 +1,1 @@
+"""The supervisor that runs one etcd member."""

@@ -1,0 +1,123 @@
+"""A log node's directory, and the position of the Raft log in it.
+
+The position comes from etcd's write-ahead log (WAL) files. Starting etcd to ask for it is unsafe,
+because a running member dials its peers and votes.
+"""
+
+import fcntl
+import os
+import shutil
+import struct
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import NamedTuple
+
+from splitserve.errors import UserError
+
+_FRAME_HEADER = struct.Struct("<Q")
+_ENTRY_RECORD = 2
+_SNAPSHOT_RECORD = 5
+
+
+class LogPosition(NamedTuple):
+    """The last entry of a Raft log. Tuple order is Raft's "more up to date" order."""
+
+    term: int
+    entry_index: int
+
+
+class MemberDirectory:
+    def __init__(self, path: Path, descriptor: int) -> None:
+        self.data_path = path / "etcd"
+        self._learner_marker = path / "learner"
+        self._descriptor = descriptor
+
+    def is_empty(self) -> bool:
+        return not any(self.data_path.glob("member/wal/*.wal"))
+
+    def reset_as_learner(self) -> None:
+        self._learner_marker.touch()
+        os.fsync(self._descriptor)
+        if self.data_path.exists():
+            shutil.rmtree(self.data_path)
+
+    def mark_as_voter(self) -> None:
+        self._learner_marker.unlink(missing_ok=True)
+        os.fsync(self._descriptor)
+
+    def read_position(self) -> LogPosition | None:
+        """Return None unless the directory holds a voter's readable log."""
+        if self._learner_marker.exists():
+            return None
+        try:
+            return max(_read_last_positions(self.data_path / "member" / "wal"), default=None)
+        except OSError:
+            return None
+
+
+@contextmanager
+def lock_directory(path: Path) -> Iterator[MemberDirectory]:
+    try:
+        path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        descriptor = os.open(path, os.O_RDONLY)
+    except OSError as error:
+        raise UserError(f"cannot open --dir {path}: {error.strerror}") from error
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise UserError(f"--dir {path} is in use by another log node") from None
+        yield MemberDirectory(path, descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def _read_last_positions(wal_directory: Path) -> Iterator[LogPosition]:
+    """Yield the positions of the last entry and of the snapshots recorded after it."""
+    for path in sorted(wal_directory.glob("*.wal"), reverse=True):
+        for frame in reversed(_split_frames(path.read_bytes())):
+            record, payload = _parse_integer_fields(frame)
+            fields, _ = _parse_integer_fields(payload)
+            if record.get(1) == _SNAPSHOT_RECORD and fields.keys() >= {1, 2}:
+                yield LogPosition(term=fields[2], entry_index=fields[1])
+            elif record.get(1) == _ENTRY_RECORD and fields.keys() >= {2, 3}:
+                yield LogPosition(term=fields[2], entry_index=fields[3])
+                return
+
+
+def _split_frames(segment: bytes) -> list[bytes]:
+    """A frame header has the length in bits 0 to 55, and the padding length in bits 56 to 58."""
+    frames = []
+    offset = 0
+    while (start := offset + _FRAME_HEADER.size) <= len(segment):
+        (header,) = _FRAME_HEADER.unpack_from(segment, offset)
+        end = start + header % 2**56
+        if header == 0 or end > len(segment):  # Preallocated space, or a torn write.
+            break
+        frames.append(segment[start:end])
+        offset = end + (header >> 56 & 7)
+    return frames
+
+
+def _parse_integer_fields(message: bytes) -> tuple[dict[int, int], bytes]:
+    """Return a protobuf message's leading varint fields by number, and the next field's bytes."""
+    fields: dict[int, int] = {}
+    offset = 0
+    while offset < len(message):
+        key, offset = _parse_varint(message, offset)
+        value, offset = _parse_varint(message, offset)
+        if key & 7:
+            return fields, message[offset : offset + value]
+        fields[key >> 3] = value
+    return fields, b""
+
+
+def _parse_varint(message: bytes, offset: int) -> tuple[int, int]:
+    """Return the value and the next offset. A truncated varint has the value 0."""
+    value = 0
+    for index, byte in enumerate(message[offset : offset + 10]):
+        value |= (byte & 0x7F) << 7 * index
+        if byte < 0x80:
+            return value, offset + index + 1
+    return 0, len(message)

@@ -1,0 +1,101 @@
+"""How supervisors decide, without a quorum, which members may vote with their existing data.
+
+While its etcd is stopped, a supervisor serves its log position on the member's peer port.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Mapping
+from contextlib import asynccontextmanager
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from splitserve.tokenlog.member.config import MemberConfig
+from splitserve.tokenlog.member.directory import LogPosition
+
+PROBE_TIMEOUT_S = 1.0
+_STATE_PATH = "/splitserve/v1/members/{name}"
+
+
+class Stopped(msgspec.Struct, frozen=True):
+    position: LogPosition | None  # None without usable data.
+
+    @property
+    def has_history(self) -> bool:
+        # Term 1 holds only the initial membership.
+        return self.position is not None and self.position.term > 1
+
+
+class Running(msgspec.Struct, frozen=True):
+    has_history: bool  # Whether the cluster has ever committed a write.
+
+
+MemberState = Stopped | Running | None  # None if unreachable.
+
+
+class _PublishedMember(msgspec.Struct):
+    client_urls: list[str] = msgspec.field(name="clientURLs", default_factory=list)
+
+
+def can_create_cluster(states: Mapping[str, MemberState]) -> bool:
+    return all(state is not None and not state.has_history for state in states.values())
+
+
+def select_resuming_members(states: Mapping[str, MemberState]) -> set[str]:
+    """Return the stopped members that may start as voters although one directory may be old.
+
+    An acknowledged write is in at least one good directory, hence in the most up-to-date log.
+    The stopped members with the lowest positions stay out, so that exactly a quorum runs and
+    includes that log. A leader then needs every running member's vote, so it has the write.
+    """
+    if None in states.values():
+        return set()
+    positions = {
+        name: state.position for name, state in states.items() if isinstance(state, Stopped)
+    }
+    ranking = sorted(positions, key=lambda name: (positions[name] or (), name))
+    minority_size = (len(states) - 1) // 2
+    return {name for name in ranking[minority_size:] if positions[name]}
+
+
+@asynccontextmanager
+async def serve_state(config: MemberConfig, state: Stopped) -> AsyncIterator[None]:
+    async def handle_request(request: web.BaseRequest) -> web.Response:
+        if request.path == _STATE_PATH.format(name=config.name):
+            return web.Response(body=msgspec.json.encode(state))
+        return web.Response(status=503)  # Raft traffic for the stopped member.
+
+    runner = web.ServerRunner(web.Server(handle_request, access_log=None), shutdown_timeout=0.1)
+    await runner.setup()
+    try:
+        context = config.credentials.create_server_context() if config.credentials else None
+        await web.TCPSite(runner, config.host, config.peer_port, ssl_context=context).start()
+        yield
+    finally:
+        await runner.cleanup()
+
+
+async def probe_peers(
+    session: aiohttp.ClientSession, config: MemberConfig
+) -> dict[str, MemberState]:
+    probes = {
+        name: _probe_peer(session, name, address.peer_url)
+        for name, address in config.members.items()
+        if name != config.name
+    }
+    return dict(zip(probes, await asyncio.gather(*probes.values()), strict=True))
+
+
+async def _probe_peer(session: aiohttp.ClientSession, name: str, peer_url: str) -> MemberState:
+    try:
+        async with asyncio.timeout(PROBE_TIMEOUT_S):
+            async with session.get(peer_url + _STATE_PATH.format(name=name)) as response:
+                if response.ok:
+                    return msgspec.json.decode(await response.read(), type=Stopped)
+            # etcd serves its peer port at once, but its client port only after it has had a quorum.
+            async with session.get(peer_url + "/members", raise_for_status=True) as response:
+                members = msgspec.json.decode(await response.read(), type=list[_PublishedMember])
+            return Running(has_history=any(member.client_urls for member in members))
+    except (aiohttp.ClientError, OSError, msgspec.DecodeError):
+        return None

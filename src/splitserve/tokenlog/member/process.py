@@ -1,0 +1,123 @@
+"""The etcd child process."""
+
+import asyncio
+import contextlib
+import ctypes
+import errno
+import os
+import signal
+import socket
+import sys
+import time
+from collections.abc import AsyncIterator, Mapping
+from functools import partial
+from pathlib import Path
+
+from splitserve.errors import UserError
+from splitserve.rpc.address import format_address
+from splitserve.tokenlog.etcd import format_url
+from splitserve.tokenlog.member.config import MemberConfig
+
+STOP_TIMEOUT_S = 1.0
+PORT_RELEASE_TIMEOUT_S = 2.0
+_PR_SET_PDEATHSIG = 1
+
+Flags = Mapping[str, object]
+
+_FIXED_FLAGS: Flags = {
+    "pre-vote": "true",
+    # The check delays a rejoin by up to 5 s. The supervisor commits a write as its own check.
+    "strict-reconfig-check": "false",
+    "auto-compaction-mode": "periodic",
+    "auto-compaction-retention": "10s",
+    "quota-backend-bytes": 8 * 2**30,
+    # These bound etcd's memory, and how long deleted prompts remain in the write-ahead log.
+    "snapshot-count": 5000,
+    "max-wals": 1,
+    "logger": "zap",
+    "log-level": "error",
+}
+# These flags differ between versions. etcd rejects an unknown flag but ignores an unknown variable.
+_ENVIRONMENT = {
+    # Behind a proxy, a peer's source address is not in its certificate. The CA is still verified.
+    "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
+    "ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE": "map",
+}
+
+
+async def wait_for_ports(config: MemberConfig) -> None:
+    """Wait until both ports can be bound. A killed etcd holds them until it has exited."""
+    deadline = time.monotonic() + PORT_RELEASE_TIMEOUT_S
+    family, ip_address = _resolve_host(config.host)
+    for port in (config.client_port, config.peer_port):
+        while True:
+            try:
+                socket.create_server((ip_address, port), family=family).close()
+                break
+            except OSError as error:
+                if error.errno != errno.EADDRINUSE or time.monotonic() > deadline:
+                    address = format_address(config.host, port)
+                    raise UserError(f"cannot listen on {address}: {error.strerror}") from error
+            await asyncio.sleep(0.05)
+
+
+@contextlib.asynccontextmanager
+async def run_etcd(
+    executable: Path, config: MemberConfig, start_flags: Flags
+) -> AsyncIterator[asyncio.subprocess.Process]:
+    flags = {**_FIXED_FLAGS, **_build_member_flags(config), **start_flags}
+    process = await asyncio.create_subprocess_exec(
+        executable,
+        *(f"--{name}={value}" for name, value in flags.items()),
+        stdin=asyncio.subprocess.DEVNULL,
+        env=_ENVIRONMENT,  # Inherited ETCD_* and proxy variables would change the configuration.
+        preexec_fn=partial(_exit_with_parent, os.getpid()) if sys.platform == "linux" else None,
+    )
+    try:
+        yield process
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            process.terminate()  # A leader transfers its leadership before it exits.
+            try:
+                await asyncio.wait_for(process.wait(), STOP_TIMEOUT_S)
+            except TimeoutError:
+                process.kill()
+                await process.wait()
+
+
+def _build_member_flags(config: MemberConfig) -> Flags:
+    _, ip_address = _resolve_host(config.host)  # etcd does not listen on host names.
+    client_url, peer_url = (
+        format_url(format_address(ip_address, port), config.credentials)
+        for port in (config.client_port, config.peer_port)
+    )
+    flags: dict[str, object] = {
+        "name": config.name,
+        "listen-client-urls": client_url,
+        "listen-peer-urls": peer_url,
+        "advertise-client-urls": config.address.client_url,
+        "initial-advertise-peer-urls": config.address.peer_url,
+        "election-timeout": config.election_timeout_ms,
+        "heartbeat-interval": config.election_timeout_ms // 10,
+    }
+    if config.credentials:
+        for prefix in ("", "peer-"):
+            flags[f"{prefix}cert-file"] = config.credentials.certificate_file
+            flags[f"{prefix}key-file"] = config.credentials.key_file
+            flags[f"{prefix}trusted-ca-file"] = config.credentials.ca_file
+            flags[f"{prefix}client-cert-auth"] = "true"
+    return flags
+
+
+def _resolve_host(host: str) -> tuple[socket.AddressFamily, str]:
+    try:
+        results = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)
+    except socket.gaierror as error:
+        raise UserError(f"cannot resolve --host {host!r}: {error.strerror}") from error
+    return min((family, str(address[0])) for family, _, _, _, address in results)  # IPv4 first.
+
+
+def _exit_with_parent(parent_pid: int) -> None:
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, int(signal.SIGKILL))
+    if os.getppid() != parent_pid:  # The parent exited before the call above.
+        os._exit(1)
