@@ -1,0 +1,224 @@
+"""The token log of one term: group commit, recovery and loading of sessions."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import time
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from typing import NoReturn, Protocol, TypeVar
+
+from splitserve.tokenlog.catalog import Catalog
+from splitserve.tokenlog.election import Leadership
+from splitserve.tokenlog.entries import EpochAdvanced, LogEntry, SessionOpened, StoredSession
+from splitserve.tokenlog.etcd import EtcdClient
+from splitserve.tokenlog.etcd_messages import KeyValue, select_prefix
+from splitserve.tokenlog.keys import BUCKET_COUNT, parse_key_suffix
+from splitserve.tokenlog.reader import SnapshotReader, split_sequence
+from splitserve.tokenlog.records import (
+    BatchRecord,
+    DamagedRecordError,
+    IndexRecord,
+    SegmentMap,
+    decode_record,
+)
+from splitserve.tokenlog.transaction import LeadershipLostError
+from splitserve.tokenlog.writer import MAX_ENTRY_COUNT, LogWriter
+
+__all__ = ["DamagedRecordError", "LeadershipLostError", "LogListener", "TokenLog"]
+
+logger = logging.getLogger(__name__)
+
+MIN_COMMIT_INTERVAL_S = 0.01
+HEARTBEAT_INTERVAL_S = 0.1
+# After a load, a session cannot expire for this long, so that the listener can register it first.
+LOAD_GRACE_PERIOD_S = 1.0
+# These bound the decoding work that can fall into one iteration of the event loop.
+READ_GROUP_SIZE = 32
+MAX_CONCURRENT_READS = 4
+SCAN_PAGE_SIZE = 256
+REPLAY_PAGE_SIZE = 64
+
+ItemT = TypeVar("ItemT")
+ResultT = TypeVar("ResultT")
+
+
+class LogListener(Protocol):
+    def handle_commit(self, entry_count: int) -> None:
+        """`entry_count` is the total of this term. Also called after each heartbeat."""
+
+    def handle_expiry(self, tags: Sequence[int]) -> None: ...
+
+    def is_session_loaded(self, tag: int) -> bool:
+        """A loaded session does not expire."""
+
+
+class TokenLog:
+    def __init__(
+        self, client: EtcdClient, leadership: Leadership, listener: LogListener, retention_s: float
+    ) -> None:
+        self._client = client
+        self._keys = leadership.keys
+        self._listener = listener
+        self._catalog = Catalog(retention_s)
+        self._writer = LogWriter(self._keys, leadership.record, self._catalog)
+        self._revision = leadership.revision  # Of the last commit. It matches the writer's tail.
+        self._committed_entry_count = 0
+        self._expiring_tags: Sequence[int] = ()
+        self._load_counts: Counter[int] = Counter()
+        self._has_work = asyncio.Event()
+        self._is_recovered = asyncio.Event()
+        self._read_semaphore = asyncio.Semaphore(MAX_CONCURRENT_READS)
+
+    def append_entries(self, entries: Sequence[LogEntry]) -> None:
+        """Queue `entries` to be committed in order. A `ValueError` queues none of them."""
+        self._writer.enqueue_entries(entries)
+        if entries:
+            self._has_work.set()
+
+    async def run(self) -> NoReturn:
+        """Commit, through any outage of etcd, until `LeadershipLostError` is raised."""
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._recover_state())
+                while True:
+                    await self._commit_batch()
+        except ExceptionGroup as errors:
+            raise errors.exceptions[0] from None
+
+    async def load_sessions(self, session_ids: Sequence[str]) -> dict[str, StoredSession]:
+        """Return the committed state of the sessions that exist. Requires `run` to be running."""
+        groups = await self._read_in_groups(
+            session_ids, lambda group: self._create_reader().find_tags(group)
+        )
+        sessions = await self.load_tagged_sessions(list(itertools.chain(*groups)))
+        return {session.request.session_id: session for session in sessions}
+
+    async def load_tagged_sessions(self, tags: Sequence[int]) -> list[StoredSession]:
+        """Like `load_sessions`, but by tag."""
+        await self._is_recovered.wait()
+        counts = Counter(tags)
+        self._load_counts.update(counts)
+        try:
+            groups = await self._read_in_groups(list(counts), self._read_sessions)
+        finally:
+            asyncio.get_running_loop().call_later(LOAD_GRACE_PERIOD_S, self._release_tags, counts)
+        return list(itertools.chain(*groups))
+
+    async def _commit_batch(self) -> None:
+        """Commit one transaction, then wait until the next one is due."""
+        start_time = time.monotonic()
+        batch = self._writer.create_batch()
+        self._has_work.clear()
+        has_backlog = False
+        if self._is_recovered.is_set():
+            if not self._catalog.is_complete:
+                await self._look_up_tags(self._get_queued_tags())
+            self._writer.fill_batch(batch, time.time(), self._is_loaded)
+            has_backlog = bool(self._writer.queue)
+        self._expiring_tags = batch.expired_tags
+
+        self._revision = await batch.commit(self._client)
+        self._writer.complete_batch(batch)
+        self._committed_entry_count += batch.entry_count
+        self._listener.handle_commit(self._committed_entry_count)
+        if batch.expired_tags:
+            self._listener.handle_expiry(batch.expired_tags)
+
+        if not has_backlog:
+            await asyncio.sleep(start_time + MIN_COMMIT_INTERVAL_S - time.monotonic())
+        if not (has_backlog or batch.has_maintenance):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(start_time + HEARTBEAT_INTERVAL_S - time.monotonic()):
+                    await self._has_work.wait()
+
+    async def _recover_state(self) -> None:
+        """Replay the batch records, which loads and commits wait for. Then complete the catalog."""
+        async for item in self._scan_prefix(self._keys.batch_prefix, REPLAY_PAGE_SIZE):
+            self._writer.apply_record(decode_record(item.key, item.value, BatchRecord))
+            await asyncio.sleep(0)
+        await self._look_up_tags(set(self._writer.tail))
+        self._is_recovered.set()
+        self._has_work.set()
+
+        for prefix in map(self._keys.get_index_prefix, range(BUCKET_COUNT)):
+            async for item in self._scan_prefix(prefix, SCAN_PAGE_SIZE):
+                try:
+                    record = decode_record(item.key, item.value, IndexRecord)
+                except DamagedRecordError as error:
+                    logger.error("%s; its session cannot be loaded and will not expire", error)
+                else:
+                    self._catalog.record_lookup(record.tag, record)
+        self._catalog.mark_complete()
+
+        # An earlier term may have ended between writing or releasing a chunk and its next step.
+        for prefix in map(self._keys.get_chunk_prefix, range(BUCKET_COUNT)):
+            async for item in self._scan_prefix(prefix, SCAN_PAGE_SIZE, keys_only=True):
+                self._catalog.record_stored_chunk(parse_key_suffix(item.key))
+
+    def _get_queued_tags(self) -> set[int]:
+        """Return the tags of existing sessions that the next batch can refer to."""
+        opened_tags: set[int] = set()
+        tags: set[int] = set()
+        for entry in itertools.islice(self._writer.queue, MAX_ENTRY_COUNT):
+            if not isinstance(entry, EpochAdvanced):
+                (opened_tags if isinstance(entry, SessionOpened) else tags).add(entry.tag)
+        return tags - opened_tags
+
+    async def _look_up_tags(self, tags: set[int]) -> None:
+        """Make `tags` known to the catalog, ahead of the scan."""
+
+        async def read_group(group: Sequence[int]) -> None:
+            records = await self._create_reader().read_indexes(group)
+            for tag in group:
+                self._catalog.record_lookup(tag, records.get(tag))
+
+        unknown_tags = [tag for tag in tags if not self._catalog.is_known(tag)]
+        await self._read_in_groups(unknown_tags, read_group)
+
+    async def _read_sessions(self, tags: Sequence[int]) -> list[StoredSession]:
+        tags = [tag for tag in tags if tag not in self._expiring_tags]
+        tail = SegmentMap()
+        for tag in self._writer.tail.keys() & tags:
+            tail[tag].merge_segment(self._writer.tail[tag])  # A copy: commits continue meanwhile.
+        return await self._create_reader().read_sessions(tags, tail)
+
+    async def _read_in_groups(
+        self, items: Sequence[ItemT], read_group: Callable[[Sequence[ItemT]], Awaitable[ResultT]]
+    ) -> list[ResultT]:
+        """A retry repeats a whole group, because its revision may have been compacted."""
+
+        async def read_with_retries(group: Sequence[ItemT]) -> ResultT:
+            async with self._read_semaphore:
+                return await self._client.retry_operation(lambda: read_group(group))
+
+        results: list[ResultT] = []
+        # Queueing a few groups at a time lets a later, small load overtake a large one.
+        for groups in split_sequence(split_sequence(items, READ_GROUP_SIZE), MAX_CONCURRENT_READS):
+            results += await asyncio.gather(*map(read_with_retries, groups))
+        return results
+
+    async def _scan_prefix(
+        self, prefix: bytes, page_size: int, keys_only: bool = False
+    ) -> AsyncIterator[KeyValue]:
+        """Each page is read at the latest committed revision."""
+        selection = select_prefix(prefix) | {"limit": page_size, "keys_only": keys_only}
+        while True:
+            (page,) = await self._client.retry_operation(
+                lambda: self._create_reader().read_ranges([selection])
+            )
+            for item in page:
+                yield item
+            if len(page) < page_size:
+                return
+            selection["key"] = page[-1].key + b"\0"
+
+    def _create_reader(self) -> SnapshotReader:
+        return SnapshotReader(self._client, self._keys, self._revision)
+
+    def _is_loaded(self, tag: int) -> bool:
+        return tag in self._load_counts or self._listener.is_session_loaded(tag)
+
+    def _release_tags(self, counts: Counter[int]) -> None:
+        self._load_counts -= counts

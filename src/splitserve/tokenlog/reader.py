@@ -1,0 +1,121 @@
+"""Reads the log as of one committed revision.
+
+Any member that has applied the revision can answer, and none can answer with stale data.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+from typing import TypeVar
+
+import msgspec
+
+from splitserve.tokenlog.chunks import unpack_chunk
+from splitserve.tokenlog.entries import StoredSession
+from splitserve.tokenlog.etcd import EtcdClient
+from splitserve.tokenlog.etcd_messages import (
+    MAX_OPERATION_COUNT,
+    KeyValue,
+    Request,
+    TransactionResponse,
+    select_key,
+    select_prefix,
+)
+from splitserve.tokenlog.keys import KeySpace, hash_session_id, parse_key_suffix
+from splitserve.tokenlog.records import (
+    ChunkRecord,
+    DamagedRecordError,
+    HeaderRecord,
+    IndexRecord,
+    Segment,
+    decode_record,
+)
+
+READ_HEDGE_DELAY_S = 0.3
+
+ItemT = TypeVar("ItemT")
+
+
+def split_sequence(items: Sequence[ItemT], size: int) -> list[Sequence[ItemT]]:
+    return [items[offset : offset + size] for offset in range(0, len(items), size)]
+
+
+class SnapshotReader:
+    def __init__(self, client: EtcdClient, keys: KeySpace, revision: int) -> None:
+        self._client = client
+        self._keys = keys
+        self._options = {"revision": revision, "serializable": True}
+
+    async def read_ranges(self, selections: Iterable[Request]) -> list[list[KeyValue]]:
+        operations = [{"request_range": selection | self._options} for selection in selections]
+        results = []
+        for group in split_sequence(operations, MAX_OPERATION_COUNT):
+            response = await self._client.send_request(
+                "kv/txn", {"success": group}, TransactionResponse, hedge_delay_s=READ_HEDGE_DELAY_S
+            )
+            results += response.get_ranges()
+        return results
+
+    async def find_tags(self, session_ids: Sequence[str]) -> list[int]:
+        results = await self.read_ranges(
+            select_prefix(self._keys.get_id_prefix(hash_session_id(session_id)))
+            for session_id in session_ids
+        )
+        newest = (max(items, key=lambda item: item.mod_revision) for items in results if items)
+        return [int.from_bytes(parse_key_suffix(item.key)) for item in newest]
+
+    async def read_indexes(self, tags: Sequence[int]) -> dict[int, IndexRecord]:
+        results = await self.read_ranges(select_key(self._keys.get_index_key(tag)) for tag in tags)
+        return {
+            tag: decode_record(item.key, item.value, IndexRecord)
+            for tag, items in zip(tags, results, strict=True)
+            for item in items
+        }
+
+    async def read_sessions(
+        self, tags: Sequence[int], tail: Mapping[int, Segment]
+    ) -> list[StoredSession]:
+        """`tail` has the tokens that were only in batch records at this reader's revision."""
+        indexes = await self.read_indexes(tags)
+        results = await self.read_ranges(
+            select_prefix(self._keys.get_session_prefix(tag)) for tag in indexes
+        )
+        digests = {tag: index.split_digests() for tag, index in indexes.items()}
+        chunks = await self._read_chunks(list(set().union(*digests.values())))
+        return [
+            self._assemble_session(
+                tag, b"".join(chunks[digest] for digest in digests[tag]), items, tail.get(tag)
+            )
+            for tag, items in zip(indexes, results, strict=True)
+        ]
+
+    async def _read_chunks(self, digests: Sequence[bytes]) -> dict[bytes, bytes]:
+        chunks = {}
+        for group in split_sequence(digests, MAX_OPERATION_COUNT):
+            keys = [self._keys.get_chunk_key(digest) for digest in group]
+            results = await self.read_ranges(map(select_key, keys))
+            for digest, key, items in zip(group, keys, results, strict=True):
+                record = decode_record(key, _get_first_value(key, items), ChunkRecord)
+                chunks[digest] = unpack_chunk(record)
+        return chunks
+
+    def _assemble_session(
+        self, tag: int, prompt: bytes, items: list[KeyValue], tail: Segment | None
+    ) -> StoredSession:
+        header_key = self._keys.get_header_key(tag)
+        header = decode_record(header_key, _get_first_value(header_key, items), HeaderRecord)
+        output = Segment(tag)
+        for item in items[1:]:
+            output.merge_segment(decode_record(item.key, item.value, Segment))
+        if tail:
+            output.merge_segment(tail)
+        if output.start:
+            raise DamagedRecordError(f"session tag {tag} lacks its first {output.start} tokens")
+        request = msgspec.structs.replace(header.request, prompt=prompt)
+        return StoredSession(
+            tag, request, header.cached_token_count, output.token_ids, output.finish_reason
+        )
+
+
+def _get_first_value(expected_key: bytes, items: list[KeyValue]) -> bytes:
+    if not items or items[0].key != expected_key:
+        raise DamagedRecordError(f"token log record {expected_key.decode()} is missing")
+    return items[0].value

@@ -1,0 +1,57 @@
+"""The fenced transaction, which is the only way that coordinators write to etcd."""
+
+from splitserve.tokenlog.etcd import EtcdClient
+from splitserve.tokenlog.etcd_messages import Request, TransactionResponse, select_key
+from splitserve.tokenlog.records import LeaderRecord, Record, decode_record, encode_record
+
+
+class LeadershipLostError(Exception):
+    """Another coordinator has replaced the leader record."""
+
+
+class FencedTransaction:
+    """Applies its operations only if it can swap the leader record from `previous` to `leader`.
+
+    That one comparison fences a deposed coordinator, and rejects a repeated or late attempt.
+    """
+
+    def __init__(
+        self, leader_key: bytes, previous: LeaderRecord | None, leader: LeaderRecord
+    ) -> None:
+        self.leader = leader
+        self.operations: list[Request] = []
+        self.byte_count = 0
+        self._leader_key = leader_key
+        self._comparison: Request = select_key(leader_key) | (
+            {"target": "VALUE", "value": encode_record(leader_key, previous)}
+            if previous
+            else {"target": "VERSION", "version": 0}
+        )
+
+    def put_record(self, key: bytes, record: Record) -> None:
+        value = encode_record(key, record)
+        self.operations.append({"request_put": {"key": key, "value": value}})
+        self.byte_count += len(value)
+
+    def delete_keys(self, selection: Request) -> None:
+        self.operations.append({"request_delete_range": selection})
+
+    async def commit(self, client: EtcdClient) -> int:
+        """Retry until the outcome is known. Return the revision, or raise `LeadershipLostError`."""
+        self.put_record(self._leader_key, self.leader)
+        request = {
+            "compare": [self._comparison],
+            "success": self.operations,
+            "failure": [{"request_range": select_key(self._leader_key)}],
+        }
+        response = await client.retry_operation(
+            lambda: client.send_request("kv/txn", request, TransactionResponse)
+        )
+        if response.succeeded:
+            return response.header.revision
+        for item in response.get_ranges()[0]:
+            current = decode_record(item.key, item.value, LeaderRecord)
+            if current == self.leader:  # An earlier attempt was applied.
+                return item.mod_revision
+            raise LeadershipLostError(f"{current.node_name} is the leader in epoch {current.epoch}")
+        raise LeadershipLostError(f"{self._leader_key.decode()} was deleted from etcd")

@@ -1,0 +1,246 @@
+"""Turns queued entries and maintenance into transactions. Does no I/O.
+
+One transaction is in flight at a time, and it either commits or ends the term. Maintenance has a
+fixed share of each transaction, so it neither races with entries nor adds a round trip.
+"""
+
+from collections import deque
+from collections.abc import Callable, Sequence
+
+import msgspec
+
+from splitserve.tokenlog.catalog import Catalog
+from splitserve.tokenlog.chunks import TOKEN_SIZE, pack_chunk, split_prompt
+from splitserve.tokenlog.entries import (
+    EpochAdvanced,
+    LogEntry,
+    SessionDeleted,
+    SessionFinished,
+    SessionOpened,
+    TokenAppended,
+)
+from splitserve.tokenlog.etcd_messages import select_key, select_prefix
+from splitserve.tokenlog.keys import KeySpace, hash_session_id
+from splitserve.tokenlog.records import (
+    BatchRecord,
+    HeaderRecord,
+    IndexRecord,
+    LeaderRecord,
+    Record,
+    SegmentMap,
+    StateRecord,
+)
+from splitserve.tokenlog.transaction import FencedTransaction
+
+CHECKPOINT_INTERVAL_S = 5.0
+
+# Limits per transaction. Together they stay below etcd's defaults of 128 operations and 1.5 MiB.
+MAX_ENTRY_COUNT = 2000
+MAX_ENTRY_OPERATION_COUNT = 60
+MAX_ENTRY_BYTE_COUNT = 256 * 1024
+MAX_RECORD_SIZE = 1024 * 1024
+MAX_EXPIRY_COUNT = 4  # Three operations each.
+MAX_CHECKPOINT_COUNT = 12  # Two operations each.
+MAX_CHUNK_DELETION_COUNT = 24
+
+
+class Batch(FencedTransaction):
+    """A transaction, with what the writer must record once it has committed."""
+
+    def __init__(self, keys: KeySpace, previous: LeaderRecord) -> None:
+        leader = msgspec.structs.replace(previous, sequence=previous.sequence + 1)
+        super().__init__(keys.leader, previous, leader)
+        self.entry_count = 0
+        self.has_maintenance = False
+        self.segments = SegmentMap()
+        self.opened_tags: list[int] = []
+        self.removed_tags: list[int] = []
+        self.expired_tags: list[int] = []
+        self.checkpointed_tags: list[int] = []
+
+    def has_capacity(self) -> bool:
+        return (
+            self.entry_count < MAX_ENTRY_COUNT
+            and len(self.operations) < MAX_ENTRY_OPERATION_COUNT
+            and self.byte_count < MAX_ENTRY_BYTE_COUNT
+        )
+
+    def build_record(self) -> BatchRecord:
+        return BatchRecord(list(self.segments.values()), self.removed_tags)
+
+
+class LogWriter:
+    def __init__(self, keys: KeySpace, leader: LeaderRecord, catalog: Catalog) -> None:
+        self.queue: deque[LogEntry] = deque()
+        self.tail = SegmentMap()  # Committed tokens that are not yet in a checkpoint.
+        self._keys = keys
+        self._leader = leader
+        self._catalog = catalog
+        self._queued_epoch = leader.epoch
+        self._unwritten_chunks: dict[bytes, bytes] | None = None  # Of the first queued entry.
+        self._checkpoint_time = 0.0
+        self._checkpoint_tags: list[int] = []
+        self._checkpoint_sequence: int | None = None  # Earlier batch records are being replaced.
+        self._has_batch_records = False
+
+    def enqueue_entries(self, entries: Sequence[LogEntry]) -> None:
+        epoch = self._queued_epoch
+        for entry in entries:
+            if isinstance(entry, SessionOpened):
+                if len(entry.request.prompt) % TOKEN_SIZE:
+                    raise ValueError(f"a prompt of {len(entry.request.prompt)} bytes is not int32")
+                _check_record_size(_build_header(entry))
+            elif isinstance(entry, EpochAdvanced):
+                epoch += 1
+                if entry.epoch != epoch:
+                    raise ValueError(f"EpochAdvanced.epoch is {entry.epoch}, expected {epoch}")
+                _check_record_size(StateRecord(entry.cluster_state))
+        self._queued_epoch = epoch
+        self.queue.extend(entries)
+
+    def create_batch(self) -> Batch:
+        """Return an empty batch, which is a heartbeat."""
+        return Batch(self._keys, self._leader)
+
+    def fill_batch(self, batch: Batch, now: float, is_loaded: Callable[[int], bool]) -> None:
+        while self.queue and batch.has_capacity() and self._add_entry(batch, self.queue[0], now):
+            self.queue.popleft()
+            batch.entry_count += 1
+        entry_operation_count = len(batch.operations)
+        self._add_expiry(batch, now, is_loaded)
+        self._add_checkpoint(batch, now)
+        for digest in self._catalog.pop_unreferenced_digests(MAX_CHUNK_DELETION_COUNT):
+            batch.delete_keys(select_key(self._keys.get_chunk_key(digest)))
+        batch.has_maintenance = len(batch.operations) > entry_operation_count
+        if batch.segments or batch.removed_tags:
+            batch.put_record(self._keys.get_batch_key(batch.leader.sequence), batch.build_record())
+
+    def complete_batch(self, batch: Batch) -> None:
+        self._leader = batch.leader
+        for tag in batch.checkpointed_tags:
+            del self.tail[tag]
+        if batch.segments or batch.removed_tags:
+            self.apply_record(batch.build_record())
+
+    def apply_record(self, record: BatchRecord) -> None:
+        """Update `tail` with a committed record of this term or of an earlier one."""
+        self._has_batch_records = True
+        for segment in record.segments:
+            self.tail[segment.tag].merge_segment(segment)
+        for tag in record.removed_tags:
+            self.tail.pop(tag, None)
+
+    def _add_entry(self, batch: Batch, entry: LogEntry, now: float) -> bool:
+        """Return False if `entry` needs a later transaction. etcd allows one write per key."""
+        if isinstance(entry, SessionOpened):
+            return self._add_session(batch, entry, now)
+        if isinstance(entry, EpochAdvanced):
+            if batch.leader.epoch != self._leader.epoch:
+                return False
+            batch.leader.epoch = entry.epoch
+            batch.put_record(self._keys.state, StateRecord(entry.cluster_state))
+            return True
+        if entry.tag not in self._catalog.sessions:
+            return self._catalog.is_known(entry.tag)  # Entries of a removed session have no effect.
+        match entry:
+            case TokenAppended():
+                self._add_token(batch, entry)
+            case SessionFinished():
+                segment = batch.segments[entry.tag]
+                segment.finish_reason = segment.finish_reason or entry.reason
+            case SessionDeleted():
+                if entry.tag in batch.opened_tags:
+                    return False
+                self._remove_session(batch, entry.tag)
+        return True
+
+    def _add_token(self, batch: Batch, entry: TokenAppended) -> None:
+        segment = batch.segments[entry.tag]
+        previous = segment if segment.token_ids else self.tail.get(entry.tag, segment)
+        # Once committed, a gap would make every later leader fail to replay the batch records.
+        if previous.token_ids and entry.position != previous.end + 1:
+            raise ValueError(
+                f"TokenAppended.position is {entry.position} for tag {entry.tag}, "
+                f"expected {previous.end + 1}"
+            )
+        segment.extend_tokens(entry.position - 1, [entry.token_id])
+
+    def _add_session(self, batch: Batch, entry: SessionOpened, now: float) -> bool:
+        """A long prompt spans transactions. The last one makes the session visible."""
+        if self._unwritten_chunks is None:
+            chunks = split_prompt(entry.request.tenant, entry.request.prompt)
+            self._unwritten_chunks = {
+                digest: content
+                for digest, content in chunks
+                if not self._catalog.is_referenced(digest)
+            }
+            id_digest = hash_session_id(entry.request.session_id)
+            chunk_digests = b"".join(digest for digest, _ in chunks)
+            self._catalog.add_session(IndexRecord(entry.tag, id_digest, chunk_digests, now))
+        batch.opened_tags.append(entry.tag)
+        while self._unwritten_chunks and batch.has_capacity():
+            digest, content = self._unwritten_chunks.popitem()
+            batch.put_record(self._keys.get_chunk_key(digest), pack_chunk(content))
+        if self._unwritten_chunks:
+            return False
+        self._unwritten_chunks = None
+        index = self._catalog.sessions[entry.tag]
+        batch.put_record(self._keys.get_index_key(entry.tag), index)
+        batch.put_record(self._keys.get_id_key(index.id_digest, entry.tag), Record())
+        batch.put_record(self._keys.get_header_key(entry.tag), _build_header(entry))
+        return True
+
+    def _remove_session(self, batch: Batch, tag: int) -> None:
+        index = self._catalog.remove_session(tag)
+        batch.delete_keys(select_key(self._keys.get_index_key(tag)))
+        batch.delete_keys(select_key(self._keys.get_id_key(index.id_digest, tag)))
+        batch.delete_keys(select_prefix(self._keys.get_session_prefix(tag)))
+        batch.segments.pop(tag, None)
+        batch.removed_tags.append(tag)
+
+    def _add_expiry(self, batch: Batch, now: float, is_loaded: Callable[[int], bool]) -> None:
+        def is_in_use(tag: int) -> bool:
+            is_in_batch = tag in batch.segments or tag in batch.opened_tags
+            return is_in_batch or tag in self.tail or is_loaded(tag)
+
+        batch.expired_tags = self._catalog.pop_expired_tags(now, MAX_EXPIRY_COUNT, is_in_use)
+        for tag in batch.expired_tags:
+            self._remove_session(batch, tag)
+
+    def _add_checkpoint(self, batch: Batch, now: float) -> None:
+        """Move some of the tail into segments. After the last one, delete the batch records."""
+        if self._checkpoint_sequence is None:
+            # The absolute value keeps checkpoints running if the wall clock steps back.
+            is_due = abs(now - self._checkpoint_time) >= CHECKPOINT_INTERVAL_S
+            if not (is_due and self._has_batch_records):
+                return
+            self._checkpoint_time = now
+            self._checkpoint_sequence = batch.leader.sequence
+            self._checkpoint_tags = list(self.tail)
+            self._has_batch_records = False
+        while self._checkpoint_tags:
+            if len(batch.checkpointed_tags) == MAX_CHECKPOINT_COUNT:
+                return
+            if batch.byte_count > 2 * MAX_ENTRY_BYTE_COUNT:
+                return
+            if index := self._catalog.sessions.get(self._checkpoint_tags.pop()):
+                segment = self.tail[index.tag]
+                start = segment.start if segment.token_ids else None
+                index.write_time = now
+                batch.put_record(self._keys.get_segment_key(index.tag, start), segment)
+                batch.put_record(self._keys.get_index_key(index.tag), index)
+                batch.checkpointed_tags.append(index.tag)
+        end_key = self._keys.get_batch_key(self._checkpoint_sequence)
+        batch.delete_keys({"key": self._keys.batch_prefix, "range_end": end_key})
+        self._checkpoint_sequence = None
+
+
+def _build_header(entry: SessionOpened) -> HeaderRecord:
+    request = msgspec.structs.replace(entry.request, prompt=b"")
+    return HeaderRecord(request, entry.cached_token_count)
+
+
+def _check_record_size(record: Record) -> None:
+    """etcd would reject a larger record on every retry, which would block the log."""
+    if (size := len(msgspec.msgpack.encode(record))) > MAX_RECORD_SIZE:
+        raise ValueError(f"{type(record).__name__} has {size} bytes, above {MAX_RECORD_SIZE}")

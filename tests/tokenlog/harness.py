@@ -1,0 +1,207 @@
+"""Real log nodes on loopback, and a minimal coordinator that writes to them."""
+
+import array
+import asyncio
+import contextlib
+import inspect
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+import psutil
+
+from splitserve.rpc.session_messages import SessionRequest
+from splitserve.rpc.tls import create_credentials
+from splitserve.tensor.sampling import SamplingParams
+from splitserve.tokenlog.election import win_election
+from splitserve.tokenlog.entries import SessionOpened, TokenAppended
+from splitserve.tokenlog.etcd import EtcdClient
+from splitserve.tokenlog.etcd_messages import RangeResponse, select_prefix
+from splitserve.tokenlog.install import find_etcd
+from splitserve.tokenlog.log import LeadershipLostError, TokenLog
+
+TIMEOUT_S = 60
+NAMES = ("log-0", "log-1", "log-2")
+
+
+async def wait_until(predicate):
+    """Return the first true result of `predicate`, which may be asynchronous."""
+    async with asyncio.timeout(TIMEOUT_S):
+        while True:
+            result = predicate()
+            if result := await result if inspect.isawaitable(result) else result:
+                return result
+            await asyncio.sleep(0.02)
+
+
+def reserve_port(stack: contextlib.ExitStack) -> int:
+    """Bind without listening: a server can still use the port, but the kernel won't assign it."""
+    reservation = stack.enter_context(socket.socket())
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    return reservation.getsockname()[1]
+
+
+class LogCluster(contextlib.ExitStack):
+    """Three `splitserve log` processes with mutual TLS."""
+
+    def __init__(self, directory: Path, *arguments: str):
+        super().__init__()
+        find_etcd()
+        self.directory = directory
+        self.credentials = create_credentials(directory / "credentials")
+        self.ports = {name: (reserve_port(self), reserve_port(self)) for name in NAMES}
+        self.processes = {}
+        self.callback(lambda: self.kill_nodes(*self.processes))
+        for name in NAMES:
+            self.start_node(name, "--create", *arguments)
+
+    def create_client(self, *names):
+        endpoints = [f"127.0.0.1:{self.ports[name][0]}" for name in names or NAMES]
+        return EtcdClient(endpoints, self.credentials)
+
+    def start_node(self, name, *arguments):
+        members = ",".join(
+            f"{member}=127.0.0.1:{ports[0]}:{ports[1]}" for member, ports in self.ports.items()
+        )
+        command = [sys.executable, "-m", "splitserve", "log", f"--name={name}", *arguments]
+        command += [f"--dir={self.directory / name}", f"--members={members}"]
+        command += [f"--port={self.ports[name][0]}", f"--peer-port={self.ports[name][1]}"]
+        command += [f"--credentials={self.directory / 'credentials'}"]
+        with (self.directory / f"{name}.log").open("a") as output:
+            self.processes[name] = subprocess.Popen(
+                command, stdout=output, stderr=output, process_group=0
+            )
+
+    def signal_node(self, name, signal_number):
+        os.killpg(self.processes[name].pid, signal_number)
+
+    def kill_nodes(self, *names):
+        for name in names:
+            with contextlib.suppress(ProcessLookupError):
+                self.signal_node(name, signal.SIGKILL)
+        for name in names:
+            self.processes.pop(name).wait()
+
+    def find_etcd_process(self, name):
+        children = psutil.Process(self.processes[name].pid).children()
+        return children[0] if children else None
+
+    def read_output(self, name):
+        return (self.directory / f"{name}.log").read_text()
+
+    def wipe_directory(self, name):
+        shutil.rmtree(self.directory / name)
+
+    def back_up_directory(self, name):
+        self.signal_node(name, signal.SIGSTOP)
+        shutil.copytree(
+            self.directory / name,
+            self.directory / f"{name}.backup",
+            ignore=shutil.ignore_patterns("*.tmp"),
+        )
+        self.signal_node(name, signal.SIGCONT)
+
+    def restore_directory(self, name):
+        self.wipe_directory(name)
+        (self.directory / f"{name}.backup").rename(self.directory / name)
+
+    async def wait_until_healthy(self):
+        """Return the name of the leader."""
+        async with self.create_client() as client:
+
+            async def get_healthy_leader():
+                is_healthy = await client.count_healthy_members() == (3, 3)
+                return is_healthy and await client.get_leader_name()
+
+            return await wait_until(get_healthy_leader)
+
+
+def create_entry(tag, prompt_length=3000, *, seed=None, tenant="tenant", session_id=None):
+    """Prompts with the same seed are prefixes of each other."""
+    generator = random.Random(tag if seed is None else seed)
+    prompt = array.array("i", (generator.randrange(128_000) for _ in range(prompt_length)))
+    request = SessionRequest(
+        session_id=session_id or f"session-{tag}",
+        tenant=tenant,
+        prompt=prompt.tobytes(),
+        sampling=SamplingParams(temperature=0.5, seed=tag),
+        max_tokens=100,
+        stop_token_ids=(2,),
+        metadata=b"metadata",
+    )
+    return SessionOpened(tag, request, cached_token_count=7)
+
+
+def create_tokens(tag, start, end):
+    """The token at index `i` has the id `i`."""
+    return [TokenAppended(tag, index + 1, index) for index in range(start, end)]
+
+
+class Coordinator:
+    """Runs a `TokenLog` and records what its listener receives."""
+
+    def __init__(self, client, leadership, retention_s):
+        self.client = client
+        self.leadership = leadership
+        self.appended_count = 0
+        self.committed_count = 0
+        self.expired_tags = []
+        self.loaded_tags = set()
+        self.log = TokenLog(client, leadership, self, retention_s)
+        self.task = asyncio.create_task(self.log.run())
+
+    def handle_commit(self, entry_count):
+        assert self.committed_count <= entry_count <= self.appended_count
+        self.committed_count = entry_count
+
+    def handle_expiry(self, tags):
+        self.expired_tags += tags
+
+    def is_session_loaded(self, tag):
+        return tag in self.loaded_tags
+
+    def append_entries(self, *entries):
+        self.log.append_entries(entries)
+        self.appended_count += len(entries)
+
+    async def commit_entries(self, *entries):
+        self.append_entries(*entries)
+        await wait_until(lambda: self.committed_count == self.appended_count or self.task.done())
+        if self.task.done():
+            self.task.result()
+
+    async def load_tokens(self, tag):
+        (session,) = await self.log.load_tagged_sessions([tag])
+        return session.token_ids
+
+    async def count_keys(self):
+        """Return the number of stored keys of each kind."""
+        request = select_prefix(self.leadership.keys.root) | {"keys_only": True}
+        response = await self.client.send_request("kv/range", request, RangeResponse)
+        return Counter(item.key.split(b"/")[3].decode() for item in response.kvs)
+
+    async def wait_for_key_counts(self, **expected_counts):
+        async def has_expected_counts():
+            counts = await self.count_keys()
+            return all(counts[kind] == count for kind, count in expected_counts.items())
+
+        await wait_until(has_expected_counts)
+
+
+@contextlib.asynccontextmanager
+async def run_coordinator(client, cluster_name="test", retention_s=3600):
+    leadership = await asyncio.wait_for(win_election(client, cluster_name, "node"), TIMEOUT_S)
+    coordinator = Coordinator(client, leadership, retention_s)
+    try:
+        yield coordinator
+    finally:
+        coordinator.task.cancel()
+        with contextlib.suppress(asyncio.CancelledError, LeadershipLostError):
+            await coordinator.task

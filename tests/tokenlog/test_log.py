@@ -1,0 +1,226 @@
+"""Commits, loads, elections and maintenance on a healthy three-member etcd."""
+
+import asyncio
+import random
+
+import msgspec
+import pytest
+
+from splitserve.tokenlog import election
+from splitserve.tokenlog.election import win_election
+from splitserve.tokenlog.entries import (
+    EpochAdvanced,
+    SessionDeleted,
+    SessionFinished,
+    SessionOpened,
+    StoredSession,
+    TokenAppended,
+)
+from splitserve.tokenlog.etcd import EtcdError
+from splitserve.tokenlog.etcd_messages import RangeResponse, Response, select_prefix
+from splitserve.tokenlog.log import DamagedRecordError, LeadershipLostError
+from tests.tokenlog.harness import (
+    Coordinator,
+    create_entry,
+    create_tokens,
+    run_coordinator,
+    wait_until,
+)
+
+
+async def test_committed_session_is_loaded_and_extended_in_later_terms(client):
+    opened = create_entry(2**63 + 1)
+    tag, session_id = opened.tag, opened.request.session_id
+    async with run_coordinator(client) as first:
+        assert (first.leadership.epoch, first.leadership.cluster_state) == (1, None)
+        await first.commit_entries(
+            opened, *create_tokens(tag, 0, 5), EpochAdvanced(2, b"old"), EpochAdvanced(3, b"new")
+        )
+    async with run_coordinator(client) as second:
+        assert (second.leadership.epoch, second.leadership.cluster_state) == (4, b"new")
+        assert second.leadership.cluster_id == first.leadership.cluster_id
+        await second.commit_entries(*create_tokens(tag, 5, 9))
+        await second.wait_for_key_counts(batch=0)
+    async with run_coordinator(client) as third:
+        await third.commit_entries(SessionFinished(tag, "length"))
+        expected = StoredSession(tag, opened.request, 7, list(range(9)), "length")
+        assert await third.log.load_sessions([session_id, "unknown"]) == {session_id: expected}
+        await third.wait_for_key_counts(batch=0)
+        assert await third.log.load_tagged_sessions([5, tag]) == [expected]
+
+
+async def test_one_of_several_candidates_wins(client):
+    candidates = [asyncio.create_task(win_election(client, "test", "node")) for _ in range(5)]
+    winners, standbys = await asyncio.wait(candidates, return_when=asyncio.FIRST_COMPLETED)
+    (winner,) = winners
+    coordinator = Coordinator(client, winner.result(), 3600)
+    await asyncio.sleep(2 * election.TAKEOVER_TIMEOUT_S)
+    for task in (*standbys, coordinator.task):
+        assert task.cancel()
+
+
+async def test_deposed_leader_cannot_commit(client):
+    old_leadership = await win_election(client, "test", "node")
+    async with run_coordinator(client) as current:
+        old = Coordinator(client, old_leadership, 3600)
+        with pytest.raises(LeadershipLostError, match="epoch 2"):
+            await old.commit_entries(create_entry(1))
+        assert old.committed_count == 0
+        assert await current.count_keys() == {"leader": 1}
+
+
+async def test_lost_responses_and_late_duplicates_have_no_effect(client, monkeypatch):
+    send_request = client.send_request
+    generator = random.Random(1)
+    writes = []
+
+    async def send_unreliably(path, request, response_type, **options):
+        response = await send_request(path, request, response_type, **options)
+        if "compare" in request and request not in writes:
+            writes.append(request)
+            assert not (await send_request(path, generator.choice(writes), response_type)).succeeded
+            raise EtcdError("timed out")
+        return response
+
+    monkeypatch.setattr(client, "send_request", send_unreliably)
+    async with run_coordinator(client) as coordinator:
+        assert coordinator.leadership.epoch == 1
+        await coordinator.commit_entries(create_entry(1))
+        for index in range(20):
+            await coordinator.commit_entries(*create_tokens(1, index, index + 1))
+        assert await coordinator.load_tokens(1) == list(range(20))
+
+
+async def test_resent_history_is_stored_once_per_tenant(client):
+    async with run_coordinator(client) as coordinator:
+        await coordinator.commit_entries(create_entry(1, 4096, seed=0))
+        selection = select_prefix(coordinator.leadership.keys.root + b"chunk/")
+        before = await client.send_request("kv/range", selection, RangeResponse)
+        await coordinator.commit_entries(create_entry(2, 4200, seed=0))
+        after = await client.send_request("kv/range", selection, RangeResponse)
+        assert sum(item not in before.kvs for item in after.kvs) == 1
+        await coordinator.commit_entries(create_entry(3, 4096, seed=0, tenant="other"))
+        assert (await coordinator.count_keys())["chunk"] == 9
+
+
+async def test_deletion_removes_all_keys_except_shared_chunks(client):
+    kept = create_entry(2, 2048, seed=0)
+    async with run_coordinator(client) as coordinator:
+        await coordinator.commit_entries(create_entry(1, 5000, seed=0), kept)
+    async with run_coordinator(client) as coordinator:
+        await coordinator.commit_entries(SessionDeleted(1))
+        await coordinator.wait_for_key_counts(chunk=2, index=1, id=1, session=1)
+        assert (await coordinator.log.load_tagged_sessions([1, 2]))[0].request == kept.request
+        await coordinator.commit_entries(*create_tokens(2, 0, 3))
+        await coordinator.commit_entries(SessionDeleted(2), *create_tokens(2, 3, 4))
+        await coordinator.wait_for_key_counts(chunk=0, batch=0)
+        assert await coordinator.count_keys() == {"leader": 1}
+
+
+async def test_deleted_id_can_be_opened_again(client):
+    reopened = create_entry(2, session_id="id")
+    async with run_coordinator(client) as coordinator:
+        await coordinator.commit_entries(
+            create_entry(1, session_id="id"), *create_tokens(1, 0, 3), SessionDeleted(1), reopened
+        )
+        expected = StoredSession(2, reopened.request, 7, [], None)
+        assert await coordinator.log.load_sessions(["id"]) == {"id": expected}
+
+
+async def test_sessions_expire_unless_loaded(client):
+    async with run_coordinator(client) as coordinator:
+        await coordinator.commit_entries(*map(create_entry, range(20)), *create_tokens(3, 0, 5))
+    async with run_coordinator(client, retention_s=0.1) as coordinator:
+        coordinator.loaded_tags = {0}
+        await wait_until(lambda: sorted(coordinator.expired_tags) == list(range(1, 20)))
+        assert await coordinator.load_tokens(0) == []
+        coordinator.loaded_tags.clear()
+        await coordinator.wait_for_key_counts(chunk=0, batch=0)
+        assert await coordinator.count_keys() == {"leader": 1}
+
+
+async def test_chunks_of_an_interrupted_opening_are_collected(client):
+    async with run_coordinator(client) as coordinator:
+        await coordinator.commit_entries(create_entry(1, 10))
+        commit_count = 0
+
+        def stop_at_second_commit(entry_count):
+            nonlocal commit_count
+            commit_count += 1
+            if commit_count == 2:
+                coordinator.task.cancel()
+
+        coordinator.append_entries(create_entry(2, 200_000))
+        coordinator.handle_commit = stop_at_second_commit
+        await wait_until(coordinator.task.done)
+        assert (await coordinator.count_keys())["chunk"] > 50
+    async with run_coordinator(client) as coordinator:
+        assert await coordinator.log.load_tagged_sessions([2]) == []
+        await coordinator.wait_for_key_counts(chunk=1)
+
+
+@pytest.mark.parametrize("kind", ["chunk", "index", "session"])
+async def test_damaged_record_is_reported_by_key(client, kind):
+    async with run_coordinator(client) as coordinator:
+        await coordinator.commit_entries(create_entry(1), *create_tokens(1, 0, 3))
+        await coordinator.wait_for_key_counts(batch=0)
+        selection = select_prefix(coordinator.leadership.keys.root + kind.encode())
+        item = (await client.send_request("kv/range", selection, RangeResponse)).kvs[-1]
+        value = item.value[:-2] + bytes([item.value[-2] ^ 1]) + item.value[-1:]
+        await client.send_request("kv/put", {"key": item.key, "value": value}, Response)
+        await coordinator.commit_entries(create_entry(2))
+        with pytest.raises(DamagedRecordError, match=f"{item.key.decode()} has a wrong checksum"):
+            await coordinator.log.load_sessions(["session-1"])
+        assert await coordinator.load_tokens(2) == []
+
+
+async def test_invalid_entries_are_never_committed(client):
+    request = msgspec.structs.replace(create_entry(2).request, metadata=bytes(2**21))
+    with pytest.raises(ValueError, match="position is 3 for tag 1, expected 2"):
+        async with run_coordinator(client) as coordinator:
+            with pytest.raises(ValueError, match="epoch is 5, expected 2"):
+                coordinator.append_entries(EpochAdvanced(5, b""))
+            with pytest.raises(ValueError, match="HeaderRecord has"):
+                coordinator.append_entries(SessionOpened(2, request, 0))
+            await coordinator.commit_entries(create_entry(1))
+            await coordinator.commit_entries(TokenAppended(1, 1, 0), TokenAppended(1, 3, 0))
+    assert (await coordinator.count_keys())["batch"] == 0
+
+
+def generate_entry(generator, sessions, new_tag):
+    """Return a valid random entry, and apply it to the model `sessions`."""
+    open_tags = [tag for tag, session in sessions.items() if not session.finish_reason]
+    choice = generator.random()
+    if choice < 0.08 or not open_tags:
+        entry = create_entry(new_tag, generator.randrange(3000), seed=generator.randrange(30))
+        sessions[new_tag] = StoredSession(new_tag, entry.request, 7, [], None)
+        return entry
+    if choice < 0.13:
+        return SessionDeleted(sessions.pop(generator.choice(list(sessions))).tag)
+    session = sessions[generator.choice(open_tags)]
+    if choice < 0.15:
+        session.finish_reason = "stop"
+        return SessionFinished(session.tag, "stop")
+    session.token_ids.append(generator.randrange(128_000))
+    return TokenAppended(session.tag, len(session.token_ids), session.token_ids[-1])
+
+
+@pytest.mark.parametrize("seed", range(2))
+async def test_random_history_matches_a_model_across_takeovers(client, monkeypatch, seed):
+    monkeypatch.setattr(election, "TAKEOVER_TIMEOUT_S", 0)
+    generator = random.Random(seed)
+    sessions = {}
+    tag_count = 0
+    for _ in range(12):
+        async with run_coordinator(client) as coordinator:
+            for _ in range(generator.randrange(1, 8)):
+                loaded = await coordinator.log.load_tagged_sessions(range(tag_count))
+                assert loaded == list(sessions.values())
+                for _ in range(generator.randrange(100)):
+                    entry = generate_entry(generator, sessions, tag_count)
+                    tag_count += isinstance(entry, SessionOpened)
+                    coordinator.append_entries(entry)
+                await coordinator.commit_entries()
+    async with run_coordinator(client) as coordinator:
+        await coordinator.commit_entries(*map(SessionDeleted, sessions))
+        await coordinator.wait_for_key_counts(chunk=0, batch=0, session=0, index=0, id=0)
