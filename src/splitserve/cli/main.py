@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from splitserve.cli import credentials, log
+from splitserve.cli import credentials, log, reference
 from splitserve.errors import UserError
 
 app = typer.Typer(
@@ -15,6 +15,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
 )
 app.command("log")(log.run_log)
+app.command("reference")(reference.run_reference)
 app.add_typer(credentials.app, name="credentials")
 
 

@@ -1,13 +1,10 @@
 """The files of a checkpoint, in a local directory or on the Hugging Face Hub."""
 
 import json
-import logging
 from pathlib import Path
 from typing import Any
 
 from splitserve.errors import UserError
-
-logger = logging.getLogger(__name__)
 
 
 class ModelFiles:
@@ -15,7 +12,7 @@ class ModelFiles:
 
     def __init__(self, spec: str) -> None:
         self._spec = spec
-        self._directory: Path | None = None
+        self._snapshot = None
         path = Path(spec).expanduser()
         if spec and path.is_dir():
             self._directory = path.resolve()
@@ -26,15 +23,16 @@ class ModelFiles:
                 "a Hugging Face id (OWNER/NAME) or a synthetic model (synthetic:demo)"
             )
         else:
+            from splitserve.model.hub import Snapshot  # The Hub's client is slow to import.
+
             self.name, _, revision = spec.partition("@")
-            self._revision = revision or "main"
-            # A snapshot directory is named after its commit. All other files must come from it too.
-            self._revision = self.require_file("config.json").parent.name
+            self._snapshot = Snapshot(self.name, revision or "main")
+            self._directory = self._snapshot.directory
 
     def find_file(self, filename: str) -> Path | None:
-        if self._directory is None:
-            return _fetch_hub_file(self.name, self._revision, filename)
         path = self._directory / filename
+        if self._snapshot and filename in self._snapshot.filenames and not path.exists():
+            self._snapshot.download_file(filename)
         return path if path.is_file() else None
 
     def require_file(self, filename: str) -> Path:
@@ -60,23 +58,3 @@ class ModelFiles:
         if not isinstance(document, dict):
             raise UserError(f"{filename} of model {self._spec!r} is not a JSON object")
         return document
-
-
-def _fetch_hub_file(repository: str, revision: str, filename: str) -> Path | None:
-    """Use the network only if the Hub's cache has neither the file nor a record of its absence."""
-    # Imported here because it is slow, and other models do not need it.
-    from huggingface_hub import errors, hf_hub_download, try_to_load_from_cache
-
-    try:
-        cached = try_to_load_from_cache(repository, filename, revision=revision)
-        if cached is not None:
-            return Path(cached) if isinstance(cached, str) else None
-        logger.info("Requesting %s of %s from Hugging Face", filename, repository)
-        return Path(hf_hub_download(repository, filename, revision=revision))
-    except errors.RemoteEntryNotFoundError:
-        return None
-    except (OSError, errors.HFValidationError) as error:
-        raise UserError(
-            f"model {repository!r} is not a directory, and downloading its {filename} "
-            f"from Hugging Face failed: {error}"
-        ) from None

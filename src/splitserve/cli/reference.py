@@ -1,0 +1,34 @@
+"""`splitserve reference`."""
+
+import json
+import sys
+from typing import Any
+
+import msgspec
+
+from splitserve.cli.options import ModelOption, ThreadsOption
+from splitserve.errors import UserError
+
+
+def run_reference(model: ModelOption, threads: ThreadsOption = 1) -> None:
+    """Compute, in one process, the tokens that a cluster must produce.
+
+    Reads one completion or chat request per line of standard input, as JSON.
+    Writes one JSON line with token_ids and text for each.
+    """
+    from splitserve.model.reference import Reference
+    from splitserve.model.request import RequestError
+    from splitserve.tensor.device import DeviceError
+
+    try:
+        reference = Reference(model, threads)
+    except DeviceError as error:
+        raise UserError(f"cannot load model {model!r}: {error}") from None
+    for line_number, line in enumerate(sys.stdin.buffer, start=1):
+        if line.isspace():
+            continue
+        try:
+            completion = reference.complete_request(msgspec.json.decode(line, type=dict[str, Any]))
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, RequestError) as error:
+            raise UserError(f"line {line_number} of standard input: {error}") from None
+        print(json.dumps(completion), flush=True)
