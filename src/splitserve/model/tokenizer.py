@@ -12,6 +12,7 @@ from splitserve.errors import UserError
 from splitserve.model import synthetic, vocabulary
 from splitserve.model.chat_template import ChatTemplate, ChatTemplateError
 from splitserve.model.config import ModelConfig, parse_config
+from splitserve.model.digest_cache import hash_value
 from splitserve.model.files import ModelFiles
 
 # Valid text has no lone surrogate, so a message cannot contain this delimiter.
@@ -77,6 +78,8 @@ class Tokenizer:
         except ValueError as error:
             raise UserError(f"tokenizer.json of model {name!r} is invalid: {error}") from None
         self.eos_token_ids = tuple(sorted({self._get_eos_token_id(token) for token in eos_tokens}))
+        # Lets a gateway, which has no weights, check that it matches the coordinator's model.
+        self.fingerprint = hash_value((config, source, self.eos_token_ids))[:32]
         self._special_ids = {
             token.content: token_id
             for token_id, token in self._encoder.added_tokens.items()
