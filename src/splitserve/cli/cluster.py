@@ -1,0 +1,107 @@
+"""`splitserve cluster`: a whole cluster on this machine, and faults for it."""
+
+import contextlib
+import os
+import signal
+import sys
+import tempfile
+import threading
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from typer import Argument, Option
+
+from splitserve.cli.options import parse_size, run_node
+from splitserve.cluster.faults import Action, inject_fault
+from splitserve.errors import UserError
+
+app = typer.Typer(help="Run a cluster on this machine and inject faults.", no_args_is_help=True)
+
+
+@app.command("up")
+def run_cluster(
+    directory: Annotated[
+        Path | None,
+        Option("--dir", help="Directory of a cluster to create or resume. Default: temporary."),
+    ] = None,
+    profile: Annotated[str | None, Option(help="demo (default), roverlake or large-kv.")] = None,
+    model: Annotated[
+        str | None, Option("--model", "-m", help="A checkpoint directory or a Hugging Face id.")
+    ] = None,
+    shards: Annotated[int | None, Option(min=1, help="Pipeline stages. Default: 6.")] = None,
+    replicas: Annotated[
+        int | None, Option(min=0, help="Extra copies per shard. Default: 1.")
+    ] = None,
+    groups: Annotated[int | None, Option(min=1, help="Replica groups. Default: 1.")] = None,
+    spares: Annotated[int | None, Option(min=0, help="Spare workers. Default: 0.")] = None,
+    port: Annotated[
+        int | None,
+        Option(min=0, max=65534, help="First of two gateway ports; 0 picks them. Default: 8080."),
+    ] = None,
+    worker_memory: Annotated[
+        str | None, Option(metavar="SIZE", help="Memory for weights and KV per worker.")
+    ] = None,
+    threads: Annotated[int | None, Option(min=1, help="Compute threads per worker.")] = None,
+    ctx_size: Annotated[int | None, Option(min=1, help="Context length in tokens.")] = None,
+    api_key: Annotated[list[str] | None, Option(help="An accepted API key. Repeatable.")] = None,
+    admin_key: Annotated[str | None, Option(help="The key of the /admin routes.")] = None,
+    retention: Annotated[float | None, Option(help="Seconds to keep a session.")] = None,
+    eviction_timeout: Annotated[
+        float | None, Option(help="Seconds of silence before a worker is evicted.")
+    ] = None,
+    stop_on_eof: Annotated[
+        bool, Option("--stop-on-eof", help="Stop when standard input closes. For parent programs.")
+    ] = False,
+) -> None:
+    """Start the workers, three log nodes, two coordinators and two gateways."""
+    if sys.platform != "linux":
+        raise UserError(f"`cluster up` requires Linux, not {sys.platform}")
+    from splitserve.cluster.launcher import open_launcher
+    from splitserve.cluster.settings import ClusterOptions
+
+    options = ClusterOptions(
+        profile=profile,
+        model=model,
+        shards=shards,
+        replicas=replicas,
+        groups=groups,
+        spares=spares,
+        port=port,
+        worker_memory=None if worker_memory is None else parse_size(worker_memory),
+        threads=threads,
+        ctx_size=ctx_size,
+        api_key=api_key or None,
+        admin_key=admin_key,
+        retention=retention,
+        eviction_timeout=eviction_timeout,
+    )
+    os.umask(0o077)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())  # Until `run_node` installs its handler.
+    if stop_on_eof:
+        threading.Thread(target=_terminate_on_eof, daemon=True).start()
+    with contextlib.ExitStack() as stack:
+        if directory is None:
+            directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="splitserve-")))
+        run_node(stack.enter_context(open_launcher(directory, options)).run_cluster())
+
+
+@app.command("fault")
+def run_fault(
+    directory: Annotated[Path, Option("--dir", help="Directory of a running cluster.")],
+    action: Annotated[Action, Argument(metavar="ACTION", help=", ".join(Action))],
+    node: Annotated[str | None, Argument(help="A node name. Optional for heal.")] = None,
+    peer: Annotated[str | None, Option(metavar="NODE", help="The receiver for cut-link.")] = None,
+    duration: Annotated[
+        float | None,
+        Option(metavar="SECONDS", help="End the fault after this time. Default: until heal."),
+    ] = None,
+) -> None:
+    """Inject a fault into one node, or end faults with heal."""
+    inject_fault(directory, action, node, peer, duration)
+
+
+def _terminate_on_eof() -> None:
+    while os.read(sys.stdin.fileno(), 4096):
+        pass
+    os.kill(os.getpid(), signal.SIGTERM)

@@ -1,0 +1,48 @@
+"""Sends a fault to the launcher of a local cluster. Only light imports, for a fast start."""
+
+import json
+import socket
+from enum import StrEnum
+from pathlib import Path
+
+from splitserve.cluster.paths import ClusterPaths
+from splitserve.errors import UserError
+
+
+class Action(StrEnum):
+    KILL = "kill"
+    PAUSE = "pause"
+    RESTART = "restart"
+    WIPE_RESTART = "wipe-restart"
+    ISOLATE = "isolate"
+    CUT_LINK = "cut-link"
+    CORRUPT = "corrupt"
+    SLOW = "slow"
+    HEAL = "heal"
+
+
+def inject_fault(
+    directory: Path,
+    action: str,
+    node: str | None,
+    peer: str | None = None,
+    duration_s: float | None = None,
+) -> None:
+    """Return once the fault is in effect or, with `duration_s`, once it has ended.
+
+    `node` may be None only for `heal`, which then applies to every node.
+    """
+    request = {"action": action, "node": node, "peer": peer, "duration_s": duration_s}
+    with socket.socket(socket.AF_UNIX) as connection:
+        try:
+            with ClusterPaths(directory).open_control_address() as address:
+                connection.connect(address)
+            connection.sendall(json.dumps(request).encode() + b"\n")
+            with connection.makefile("rb") as reader:
+                reply = reader.readline()
+        except OSError as error:
+            raise UserError(f"no cluster is running in {directory}: {error.strerror}") from error
+    if not reply:
+        raise UserError(f"the cluster in {directory} stopped before {action} had ended")
+    if message := json.loads(reply)["error"]:
+        raise UserError(message)

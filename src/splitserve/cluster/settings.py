@@ -1,0 +1,113 @@
+"""The options of `cluster up`, and the settings that they resolve to."""
+
+from pathlib import Path
+
+import msgspec
+
+from splitserve.cluster.profiles import PROFILES, derive_profile
+from splitserve.errors import UserError
+from splitserve.model.loader import load_model
+
+_DEFAULT_SHARD_COUNT = 6
+_DEFAULT_PORT = 8080
+_SECRET_OPTIONS = ("api_key", "admin_key")
+
+
+class ClusterOptions(msgspec.Struct, frozen=True, kw_only=True):
+    """One field per flag, under the flag's name. None means that the flag was omitted."""
+
+    profile: str | None = None
+    model: str | None = None
+    shards: int | None = None
+    replicas: int | None = None
+    groups: int | None = None
+    spares: int | None = None
+    port: int | None = None
+    worker_memory: int | None = None
+    threads: int | None = None
+    ctx_size: int | None = None
+    api_key: list[str] | None = None
+    admin_key: str | None = None
+    retention: float | None = None
+    eviction_timeout: float | None = None
+
+
+class ClusterSettings(ClusterOptions, frozen=True, kw_only=True):
+    """The options with defaults filled in. A remaining None selects the role's own default."""
+
+    model: str
+    shards: int
+    replicas: int
+    groups: int
+    spares: int
+    port: int
+    worker_memory: int
+    threads: int
+    worker_count: int
+    step_time: str | None
+    link_bits_per_second: int | None
+    pipeline_depth: int | None
+
+
+def resolve_settings(options: ClusterOptions) -> ClusterSettings:
+    profile_name = options.profile or (None if options.model else "demo")
+    if profile_name and profile_name not in PROFILES:
+        raise UserError(f"unknown --profile {profile_name!r}; expected {', '.join(PROFILES)}")
+    profile = PROFILES[profile_name or "demo"]
+    spec = _resolve_model_spec(options.model or profile.model)
+    model = load_model(spec)
+    layer_count = model.config.layer_count
+    shards = options.shards or min(_DEFAULT_SHARD_COUNT, layer_count)
+    if shards > layer_count:
+        raise UserError(f"--shards {shards} exceeds the {layer_count} layers of {spec}")
+    replicas = 1 if options.replicas is None else options.replicas
+    groups, spares = options.groups or 1, options.spares or 0
+    worker_count = groups * (replicas + 1) * shards + spares
+    if not profile_name:
+        context_length = options.ctx_size or model.config.context_length
+        profile = derive_profile(spec, model, shards, worker_count, context_length)
+    return ClusterSettings(
+        profile=profile_name,
+        model=spec,
+        shards=shards,
+        replicas=replicas,
+        groups=groups,
+        spares=spares,
+        port=_DEFAULT_PORT if options.port is None else options.port,
+        worker_memory=options.worker_memory or profile.worker_memory,
+        threads=options.threads or profile.thread_count,
+        ctx_size=options.ctx_size,
+        api_key=options.api_key,
+        admin_key=options.admin_key,
+        retention=options.retention,
+        eviction_timeout=options.eviction_timeout,
+        worker_count=worker_count,
+        step_time=profile.step_time,
+        link_bits_per_second=profile.link_bits_per_second,
+        pipeline_depth=profile.pipeline_depth,
+    )
+
+
+def check_conflicts(options: ClusterOptions, settings: ClusterSettings, directory: Path) -> None:
+    """Raise UserError if a given option differs from the `settings` stored in `directory`."""
+    given = msgspec.structs.asdict(options)
+    given["port"] = options.port or None  # `--port 0` accepts any port, so also the stored one.
+    given["model"] = options.model and _resolve_model_spec(options.model)
+    for name, value in given.items():
+        stored_value = getattr(settings, name)
+        if value is None or value == stored_value:
+            continue
+        flag = f"--{name.replace('_', '-')}"
+        if name in _SECRET_OPTIONS:
+            conflict = f"{flag} differs from the one"
+        else:
+            conflict = f"{flag} {value} differs from the value ({stored_value})"
+        raise UserError(
+            f"{conflict} that the cluster in {directory} was created with; "
+            f"omit {flag} to resume that cluster, or use another --dir"
+        )
+
+
+def _resolve_model_spec(spec: str) -> str:
+    """Make a model directory independent of the working directory."""
+    return str(Path(spec).resolve()) if Path(spec).exists() else spec

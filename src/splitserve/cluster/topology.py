@@ -1,0 +1,125 @@
+"""The nodes of a local cluster, with their ports and command lines."""
+
+import sys
+from typing import Literal
+
+import msgspec
+
+from splitserve.cluster.paths import ClusterPaths
+from splitserve.cluster.ports import HOST, PortReservations
+from splitserve.cluster.settings import ClusterSettings
+
+Role = Literal["worker", "coordinator", "gateway", "log"]
+
+_COORDINATOR_COUNT = 2
+_GATEWAY_COUNT = 2
+_LOG_COUNT = 3
+
+
+class Port(msgspec.Struct, frozen=True):
+    """The node binds `listen`. A proxy binds `advertised`, unless the two are equal."""
+
+    listen: int
+    advertised: int
+
+
+class Node(msgspec.Struct, frozen=True):
+    name: str
+    role: Role
+    ports: tuple[Port, ...]  # A log node has a client port and a peer port.
+
+    @property
+    def address(self) -> str:
+        return f"{HOST}:{self.ports[0].advertised}"
+
+
+class Topology(msgspec.Struct):
+    settings: ClusterSettings
+    nodes: list[Node]
+    has_served: bool = False  # Until then the log is empty, and a new start may discard it.
+    format_version: Literal[1] = 1
+
+    def get_nodes(self, role: Role) -> list[Node]:
+        return [node for node in self.nodes if node.role == role]
+
+    def get_gateway_urls(self) -> list[str]:
+        return [f"http://{node.address}" for node in self.get_nodes("gateway")]
+
+
+def create_topology(settings: ClusterSettings, reservations: PortReservations) -> Topology:
+    def create_gateway(index: int) -> Node:
+        name = f"gateway-{index}"
+        if settings.port:
+            port = settings.port + index
+            reservations.reserve_port(port, f"{name} (see --port)")
+        else:
+            port = reservations.reserve_free_port()
+        return Node(name, "gateway", (Port(port, port),))
+
+    def create_node(role: Role, index: int, port_count: int = 1) -> Node:
+        ports = tuple(
+            Port(reservations.reserve_free_port(), reservations.reserve_free_port())
+            for _ in range(port_count)
+        )
+        return Node(f"{role}-{index}", role, ports)
+
+    gateways = [create_gateway(index) for index in range(_GATEWAY_COUNT)]
+    workers = [create_node("worker", index) for index in range(settings.worker_count)]
+    coordinators = [create_node("coordinator", index) for index in range(_COORDINATOR_COUNT)]
+    log_nodes = [create_node("log", index, port_count=2) for index in range(_LOG_COUNT)]
+    return Topology(settings, workers + coordinators + gateways + log_nodes)
+
+
+def build_command(topology: Topology, paths: ClusterPaths, node: Node) -> list[str]:
+    flags = {"host": HOST, "port": node.ports[0].listen, "credentials": paths.credentials}
+    flags |= _build_role_flags(topology, paths, node)
+    command = [sys.executable, "-m", "splitserve", node.role]
+    for name, value in flags.items():
+        values = value if isinstance(value, list) else [value]
+        command += [f"--{name}={item}" for item in values if item is not None]
+    if node.role == "log" and not topology.has_served:
+        command.append("--create")
+    return command
+
+
+def _build_role_flags(topology: Topology, paths: ClusterPaths, node: Node) -> dict[str, object]:
+    settings, get_nodes = topology.settings, topology.get_nodes
+    match node.role:
+        case "worker":
+            return {
+                "dir": paths.nodes / node.name,
+                "memory": settings.worker_memory,
+                "threads": settings.threads,
+                "step-time": settings.step_time,
+            }
+        case "coordinator":
+            return {
+                "name": node.name,
+                "model": settings.model,
+                "rpc": ",".join(f"{peer.name}={peer.address}" for peer in get_nodes("worker")),
+                "etcd": ",".join(peer.address for peer in get_nodes("log")),
+                "shards": settings.shards,
+                "replicas": settings.replicas,
+                "groups": settings.groups,
+                "ctx-size": settings.ctx_size,
+                "retention": settings.retention,
+                "eviction-timeout": settings.eviction_timeout,
+                "pipeline-depth": settings.pipeline_depth,
+            }
+        case "gateway":
+            return {
+                "model": settings.model,
+                "coordinator": ",".join(peer.address for peer in get_nodes("coordinator")),
+                "api-key": settings.api_key,
+                "admin-key": settings.admin_key,
+            }
+        case "log":
+            return {
+                "name": node.name,
+                "dir": paths.nodes / node.name,
+                "peer-port": node.ports[1].listen,
+                "members": ",".join(
+                    f"{peer.name}={peer.address}:{peer.ports[1].advertised}"
+                    for peer in get_nodes("log")
+                ),
+            }
