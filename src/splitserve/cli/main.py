@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from splitserve.cli import credentials, log, reference
+from splitserve.cli import cluster, credentials, demo, log, reference
 from splitserve.errors import UserError
 
 app = typer.Typer(
@@ -16,6 +16,8 @@ app = typer.Typer(
 )
 app.command("log")(log.run_log)
 app.command("reference")(reference.run_reference)
+app.command("demo")(demo.run_demo)
+app.add_typer(cluster.app, name="cluster")
 app.add_typer(credentials.app, name="credentials")
 
 
