@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from splitserve.cli import cluster, credentials, demo, log, reference
+from splitserve.cli import cluster, coordinator, credentials, demo, log, reference
 from splitserve.errors import UserError
 
 app = typer.Typer(
@@ -14,6 +14,7 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,
 )
+app.command("coordinator")(coordinator.run_coordinator)
 app.command("log")(log.run_log)
 app.command("reference")(reference.run_reference)
 app.command("demo")(demo.run_demo)

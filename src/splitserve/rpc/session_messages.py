@@ -152,7 +152,7 @@ class ClusterStatus(msgspec.Struct):
 
 
 class Announcement(Message):
-    """Sent by every coordinator on connection, on a change of state and every 250 ms.
+    """Sent by every coordinator on connection, on its election and every 100 ms.
 
     The active coordinator is the one with a `status` and the highest `term` seen.
     """

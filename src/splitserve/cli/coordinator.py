@@ -1,0 +1,101 @@
+"""`splitserve coordinator`: schedules sessions on the workers, or stands by to take over."""
+
+import socket
+from typing import Annotated
+
+import typer
+
+from splitserve.cli.options import (
+    CredentialsOption,
+    HostOption,
+    ModelOption,
+    PortOption,
+    load_credentials,
+    parse_list,
+    run_node,
+)
+from splitserve.errors import UserError
+
+DEFAULT_CONTEXT_LENGTH = 8192
+
+
+def run_coordinator(
+    model: ModelOption,
+    rpc: Annotated[
+        str,
+        typer.Option(
+            metavar="[NAME=]HOST:PORT,...",
+            help="Each shard's first copy, then each one's second, and so on; then spares.",
+        ),
+    ],
+    etcd: Annotated[
+        str, typer.Option(metavar="HOST:PORT,...", help="The log nodes, or your own etcd.")
+    ] = "127.0.0.1:2379",
+    name: Annotated[str | None, typer.Option(help="Default: HOSTNAME:PORT.")] = None,
+    host: HostOption = "127.0.0.1",
+    port: PortOption = 7400,
+    credentials: CredentialsOption = None,
+    shards: Annotated[
+        int | None, typer.Option(min=1, help="Default: as many as the workers allow.")
+    ] = None,
+    replicas: Annotated[int, typer.Option(min=0, help="Extra copies of each shard.")] = 1,
+    groups: Annotated[int, typer.Option(min=1, help="Independent sets of shards.")] = 1,
+    tensor_split: Annotated[
+        str, typer.Option(metavar="N,...", help="Shares of the layers. Default: by memory.")
+    ] = "",
+    ctx_size: Annotated[
+        int | None,
+        typer.Option(min=2, help=f"Tokens per session. Default: up to {DEFAULT_CONTEXT_LENGTH}."),
+    ] = None,
+    cluster_name: Annotated[str, typer.Option(help="The prefix of the log's keys.")] = "default",
+    retention: Annotated[
+        float, typer.Option(min=1, metavar="S", help="How long sessions are kept.")
+    ] = 3600,
+    eviction_timeout: Annotated[
+        float, typer.Option(min=1, metavar="S", help="Downtime after which a worker is fenced.")
+    ] = 15,
+    worker_timeout: Annotated[
+        float, typer.Option(min=0.1, metavar="S", help="How long placement waits for workers.")
+    ] = 60,
+    pipeline_depth: Annotated[
+        int | None, typer.Option(min=1, help="Steps in flight per route. Default: 4/3 per shard.")
+    ] = None,
+    max_running: Annotated[int, typer.Option(min=1, help="Running sessions per group.")] = 256,
+    max_queued: Annotated[int, typer.Option(min=1, help="Waiting sessions per API key.")] = 256,
+) -> None:
+    """Run a coordinator. One is active, and the others stand by."""
+    from splitserve.coordinator.config import CoordinatorConfig, parse_worker_addresses
+    from splitserve.coordinator.server import CoordinatorServer
+    from splitserve.coordinator.settings import Settings, Topology
+    from splitserve.model.loader import load_model
+    from splitserve.model.tokenizer import load_tokenizer
+
+    addresses = parse_worker_addresses(parse_list(rpc))
+    try:
+        shares = tuple(map(float, parse_list(tensor_split)))
+    except ValueError:
+        raise UserError(f"--tensor-split {tensor_split!r} must be a list of numbers") from None
+    loaded_model = load_model(model)
+    shard_count = shards or max(len(addresses) // ((replicas + 1) * groups), 1)
+    context_length = ctx_size or min(loaded_model.config.context_length, DEFAULT_CONTEXT_LENGTH)
+    config = CoordinatorConfig(
+        name=name or f"{socket.gethostname()}:{port}",
+        host=host,
+        port=port,
+        credentials=load_credentials(credentials),
+        worker_addresses=addresses,
+        etcd_endpoints=parse_list(etcd),
+        cluster_name=cluster_name,
+        retention_s=retention,
+        worker_timeout_s=worker_timeout,
+        topology=Topology(shard_count, replicas + 1, groups, context_length, shares or None),
+        settings=Settings(
+            # One step per device, and a third more for the time that steps spend on links.
+            pipeline_depth or round(shard_count * 4 / 3),
+            eviction_timeout,
+            max_running,
+            max_queued,
+        ),
+    )
+    config.validate_against(loaded_model.config)
+    run_node(CoordinatorServer(config, loaded_model, load_tokenizer(model).fingerprint).run())

@@ -1,0 +1,187 @@
+"""Allocates a group's KV blocks, and keeps released ones as a prefix cache."""
+
+import math
+from collections import OrderedDict
+from collections.abc import Iterable
+
+from splitserve.coordinator.inventory import KvInventory
+from splitserve.coordinator.prefix_index import PrefixIndex, PrefixMatch
+from splitserve.coordinator.sequence import Block, Sequence, generate_ids
+from splitserve.rpc.worker_messages import NO_BLOCK, BlockCopy, BlockHeader
+
+
+class BlockManager:
+    """A position of a block generation is assigned one token, once.
+
+    Any step may therefore run late or twice: it can only write the KV that belongs there.
+    A sequence reserves blocks up to its maximum length, so it is never preempted.
+    """
+
+    def __init__(self, inventory: KvInventory, term: int) -> None:
+        self.index = PrefixIndex(inventory)
+        self._inventory = inventory
+        self._block_size = inventory.block_size
+        self._generations = generate_ids(term)
+        self._free_indices = list(reversed(range(len(inventory.generations))))
+        # Unreferenced blocks, least recently used first. A child always precedes its parent.
+        self._cached: OrderedDict[Block, None] = OrderedDict()
+        self._blocks_by_tag: dict[int, list[Block]] = {}
+        self._reserved_count = 0
+        self._dropped: list[tuple[int, int]] = []
+
+    @property
+    def usage(self) -> float:
+        return 1 - self._available_count / len(self._inventory.generations)
+
+    @property
+    def _available_count(self) -> int:
+        return len(self._free_indices) + len(self._cached) - self._reserved_count
+
+    def list_cached_blocks(self) -> Iterable[Block]:
+        """Return the unreferenced blocks, most recently used first and parents before children."""
+        return reversed(self._cached)
+
+    def take_dropped_blocks(self) -> list[tuple[int, int]]:
+        """Return the (block, generation) pairs that the workers have yet to be told to erase."""
+        dropped, self._dropped = self._dropped, []
+        return dropped
+
+    def can_allocate(self, sequence: Sequence, match: PrefixMatch) -> bool:
+        in_use_count = sum(block.reference_count > 0 for block in match.shared_blocks)
+        return self._count_max_blocks(sequence) - in_use_count <= self._available_count
+
+    def allocate_sequence(self, sequence: Sequence, match: PrefixMatch) -> BlockCopy | None:
+        """Give `sequence` blocks for its tokens. Return the copy that the workers must make."""
+        source = match.partial_block
+        if source:
+            self._touch_chain(source)
+        self._acquire_blocks(match.shared_blocks)
+        sequence.blocks = list(match.shared_blocks)
+        self._reserved_count += self._count_max_blocks(sequence) - len(sequence.blocks)
+        while len(sequence.blocks) * self._block_size < len(sequence.tokens):
+            self._append_block(sequence)
+        if source is None:
+            return None
+        index, generation = source.header.block, source.header.generation
+        if self._inventory.generations[index] != generation:
+            return None  # The pool is so full that the allocation evicted the source.
+        target = sequence.blocks[len(match.shared_blocks)]
+        return BlockCopy(index, generation, match.length % self._block_size, target.header)
+
+    def extend_sequence(self, sequence: Sequence) -> None:
+        """Assign a block position to the token that was just appended to `sequence`."""
+        if len(sequence.tokens) > len(sequence.blocks) * self._block_size:
+            self._append_block(sequence)
+        else:
+            sequence.blocks[-1].tokens.append(sequence.tokens[-1])
+
+    def release_sequence(self, sequence: Sequence) -> None:
+        self._reserved_count -= self._count_max_blocks(sequence) - len(sequence.blocks)
+        self._release_blocks(sequence.blocks)
+        self._free_erased_blocks(sequence.blocks[-1])
+        sequence.blocks = []
+
+    def erase_tag(self, tag: int) -> None:
+        """Erase a session's blocks. Those that other sessions share go with the last of them."""
+        for block in list(self._blocks_by_tag.get(tag, ())):
+            block.is_erased = True
+            self._free_erased_blocks(block)
+
+    def adopt_blocks(self, headers: Iterable[BlockHeader]) -> list[int]:
+        """Rebuild the tree from the workers' headers. Return the tags whose tokens it needs."""
+        adopted: dict[int, Block] = {}
+        for header in sorted(headers, key=lambda header: header.generation):
+            parent = adopted.get(header.parent_generation)
+            if parent or header.parent == NO_BLOCK:
+                adopted[header.generation] = self._create_block(header, parent)
+            else:
+                self._drop_block(header)
+        used_indices = {block.header.block for block in adopted.values()}
+        self._free_indices = [index for index in self._free_indices if index not in used_indices]
+        for block in adopted.values():
+            if block.child_count == 0:
+                self._touch_chain(block)
+        return list(self._blocks_by_tag)
+
+    def label_blocks(self, sequence: Sequence) -> None:
+        """Make the adopted blocks that hold the tokens of `sequence` available for matching."""
+        for tagged_block in self._blocks_by_tag.get(sequence.tag, ()):
+            if not tagged_block.tokens:
+                for depth, block in enumerate(tagged_block.list_chain()):
+                    if not block.tokens:
+                        self._label_block(block, sequence, depth)
+
+    def _count_max_blocks(self, sequence: Sequence) -> int:
+        # The final token is never an input, so it needs no KV.
+        return math.ceil((sequence.max_length - 1) / self._block_size)
+
+    def _append_block(self, sequence: Sequence) -> None:
+        if not self._free_indices:
+            self._free_block(next(iter(self._cached)))
+        parent = sequence.blocks[-1] if sequence.blocks else None
+        header = BlockHeader(
+            block=self._free_indices.pop(),
+            generation=next(self._generations),
+            parent=parent.header.block if parent else NO_BLOCK,
+            parent_generation=parent.header.generation if parent else 0,
+            tag=sequence.tag,
+        )
+        self._inventory.reset_block(header.block, header.generation)
+        block = self._create_block(header, parent)
+        block.reference_count = 1
+        self._label_block(block, sequence, len(sequence.blocks))
+        self._reserved_count -= 1
+        sequence.blocks.append(block)
+
+    def _create_block(self, header: BlockHeader, parent: Block | None) -> Block:
+        block = Block(header, parent)
+        self._blocks_by_tag.setdefault(header.tag, []).append(block)
+        if parent:
+            parent.child_count += 1
+        return block
+
+    def _label_block(self, block: Block, sequence: Sequence, depth: int) -> None:
+        block.tokens = sequence.tokens[depth * self._block_size : (depth + 1) * self._block_size]
+        if block.tokens:  # An adopted block can be ahead of the log.
+            self.index.add_block(block, sequence.tenant)
+
+    def _acquire_blocks(self, chain: list[Block]) -> None:
+        for block in chain:
+            block.reference_count += 1
+            self._cached.pop(block, None)
+
+    def _release_blocks(self, chain: list[Block]) -> None:
+        for block in reversed(chain):
+            block.reference_count -= 1
+            if block.reference_count == 0:
+                self._cached[block] = None
+
+    def _touch_chain(self, leaf: Block) -> None:
+        chain = leaf.list_chain()
+        self._acquire_blocks(chain)
+        self._release_blocks(chain)
+
+    def _free_erased_blocks(self, block: Block | None) -> None:
+        while block and block.is_erased and block.child_count == 0 and block in self._cached:
+            self._unlink_block(block)
+            block = block.parent
+
+    def _free_block(self, block: Block) -> None:
+        self._unlink_block(block)
+        self._free_erased_blocks(block.parent)
+
+    def _unlink_block(self, block: Block) -> None:
+        del self._cached[block]
+        self.index.remove_block(block)
+        tagged_blocks = self._blocks_by_tag[block.header.tag]
+        tagged_blocks.remove(block)
+        if not tagged_blocks:
+            del self._blocks_by_tag[block.header.tag]
+        if block.parent:
+            block.parent.child_count -= 1
+        self._free_indices.append(block.header.block)
+        self._drop_block(block.header)
+
+    def _drop_block(self, header: BlockHeader) -> None:
+        self._inventory.reset_block(header.block, 0)
+        self._dropped.append((header.block, header.generation))

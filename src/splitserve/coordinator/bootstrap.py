@@ -1,0 +1,102 @@
+"""Produces the cluster record that a term starts from: the stored one, or a new placement."""
+
+import asyncio
+import logging
+
+from splitserve.coordinator.cluster_state import (
+    ClusterRecord,
+    create_cluster_record,
+    decode_cluster_record,
+)
+from splitserve.coordinator.config import CoordinatorConfig
+from splitserve.coordinator.model_store import ModelStore
+from splitserve.coordinator.placement import WorkerMemory, plan_placement
+from splitserve.coordinator.remote_device import RemoteDevice
+from splitserve.errors import UserError
+from splitserve.rpc.connection import Connection, RemoteError
+from splitserve.rpc.endpoint import Endpoint
+from splitserve.rpc.frame import Envelope
+from splitserve.rpc.worker_messages import Hello, WorkerInfo
+
+logger = logging.getLogger(__name__)
+
+RETRY_INTERVAL_S = 0.2
+
+
+class _RepliesOnly:
+    def handle_open(self, connection: Connection) -> None: ...
+
+    def handle_message(self, connection: Connection, envelope: Envelope) -> None: ...
+
+    def handle_close(self, connection: Connection) -> None: ...
+
+
+async def prepare_cluster_record(
+    stored_state: bytes | None,
+    config: CoordinatorConfig,
+    store: ModelStore,
+    endpoint: Endpoint,
+    hello: Hello,
+) -> ClusterRecord:
+    model = store.model
+    if stored_state:
+        record = decode_cluster_record(stored_state)
+        if record.model_fingerprint != model.fingerprint:
+            raise UserError(
+                f"the sessions of cluster {config.cluster_name!r} belong to another model than "
+                f"{model.name}; serve that model, or choose a new --cluster-name"
+            )
+        if record.placement.topology == config.topology:
+            record.merge_addresses(config.worker_addresses)
+            return record
+    workers = await _survey_workers(config, store, endpoint, hello)
+    placement = plan_placement(
+        config.topology, model.config.layer_count, store.measure_shard, workers
+    )
+    logger.info(
+        "placed layers %s, with KV for %d tokens per group",
+        ", ".join(f"{start}-{end - 1}" for start, end in placement.layer_ranges),
+        placement.block_count * placement.block_size,
+    )
+    return create_cluster_record(model.fingerprint, placement, config.worker_addresses)
+
+
+async def _survey_workers(
+    config: CoordinatorConfig, store: ModelStore, endpoint: Endpoint, hello: Hello
+) -> list[WorkerMemory]:
+    names = list(config.worker_addresses)[: config.topology.slot_count]
+    problems = dict.fromkeys(names, "it does not answer")
+    infos: dict[str, WorkerInfo] = {}
+
+    async def fetch_info(name: str) -> None:
+        connection = await endpoint.connect(config.worker_addresses[name], _RepliesOnly())
+        try:
+            infos[name] = await RemoteDevice(connection, hello, store).get_info()
+        finally:
+            connection.close()
+
+    async def survey_worker(name: str) -> None:
+        while name not in infos:
+            try:
+                await fetch_info(name)
+            except (OSError, RemoteError, UserError) as error:
+                if problems[name] != str(error):
+                    logger.info("waiting for %s: %s", name, error)
+                problems[name] = str(error)
+                await asyncio.sleep(RETRY_INTERVAL_S)
+
+    try:
+        async with asyncio.timeout(config.worker_timeout_s):
+            await asyncio.gather(*map(survey_worker, names))
+    except TimeoutError:
+        details = (
+            f"{name} at {config.worker_addresses[name]} ({problems[name]})"
+            for name in names
+            if name not in infos
+        )
+        raise UserError(f"cannot use the worker {', '.join(details)}") from None
+    names_by_incarnation: dict[int, str] = {}
+    for name in names:
+        if (other := names_by_incarnation.setdefault(infos[name].incarnation, name)) != name:
+            raise UserError(f"{other} and {name} in --rpc are the same worker process")
+    return [WorkerMemory(infos[name].memory_limit, name) for name in names]

@@ -1,0 +1,62 @@
+"""The membership and placement that the token log keeps for the next coordinator."""
+
+from collections.abc import Mapping
+from itertools import zip_longest
+from typing import Literal
+
+import msgspec
+
+from splitserve.coordinator.interface import Slot
+from splitserve.coordinator.placement import Placement, list_slots
+from splitserve.errors import UserError
+
+FORMAT_VERSION = 1
+
+WorkerMode = Literal["active", "draining", "removing", "removed"]
+
+
+class WorkerRecord(msgspec.Struct):
+    name: str
+    address: str
+    slot: Slot | None = None  # A fenced worker keeps its slot until a spare takes it.
+    is_member: bool = False
+    mode: WorkerMode = "active"
+
+
+class ClusterRecord(msgspec.Struct):
+    model_fingerprint: str
+    placement: Placement
+    workers: list[WorkerRecord]  # A worker's id is its index.
+    eviction_count: int = 0
+
+    def merge_addresses(self, addresses: Mapping[str, str]) -> None:
+        """Update the addresses of known workers, and add the other workers as spares."""
+        known = {worker.name: worker for worker in self.workers}
+        for name, address in addresses.items():
+            if name in known:
+                known[name].address = address
+            else:
+                self.workers.append(WorkerRecord(name, address))
+
+
+def create_cluster_record(
+    model_fingerprint: str, placement: Placement, addresses: Mapping[str, str]
+) -> ClusterRecord:
+    workers = [
+        WorkerRecord(name, address, slot, is_member=slot is not None)
+        for (name, address), slot in zip_longest(addresses.items(), list_slots(placement.topology))
+    ]
+    return ClusterRecord(model_fingerprint, placement, workers)
+
+
+def encode_cluster_record(record: ClusterRecord) -> bytes:
+    return bytes([FORMAT_VERSION]) + msgspec.msgpack.encode(record)
+
+
+def decode_cluster_record(data: bytes) -> ClusterRecord:
+    if data[0] != FORMAT_VERSION:
+        raise UserError(
+            f"the stored cluster state has format version {data[0]}, "
+            f"but this release reads version {FORMAT_VERSION}"
+        )
+    return msgspec.msgpack.decode(data[1:], type=ClusterRecord)

@@ -1,0 +1,53 @@
+"""Log first, then send: defers each action until the entries before it are committed."""
+
+from collections import deque
+from collections.abc import Callable
+
+from splitserve.coordinator.clock import Clock
+from splitserve.coordinator.interface import Effects
+from splitserve.tokenlog.entries import LogEntry
+
+STALL_TIMEOUT_S = 2.0  # Longer than the election of an etcd leader.
+OUTAGE_TIMEOUT_S = 5.0
+LOG_OUTAGE = "the token log has no quorum"
+
+
+class CommitQueue:
+    def __init__(self, clock: Clock, effects: Effects) -> None:
+        self._clock = clock
+        self._effects = effects
+        self._unsent_entries: list[LogEntry] = []
+        self._actions: deque[tuple[int, Callable[[], None]]] = deque()
+        self._appended_count = 0
+        self._committed_count = 0
+        self._committed_at = 0.0
+
+    @property
+    def is_stalled(self) -> bool:
+        """Whether generation should pause instead of running further ahead of the log."""
+        return self._clock.now - self._committed_at > STALL_TIMEOUT_S
+
+    @property
+    def is_unavailable(self) -> bool:
+        return self._clock.now - self._committed_at > OUTAGE_TIMEOUT_S
+
+    def append_entry(self, entry: LogEntry, on_commit: Callable[[], None] | None = None) -> None:
+        self._unsent_entries.append(entry)
+        self._appended_count += 1
+        if on_commit:
+            self.run_after_commit(on_commit)
+
+    def run_after_commit(self, action: Callable[[], None]) -> None:
+        self._actions.append((self._appended_count, action))
+
+    def record_commit(self, entry_count: int) -> None:
+        self._committed_count = entry_count
+        self._committed_at = self._clock.now
+
+    def flush_queue(self) -> None:
+        """Run the actions that are due, and hand new entries to the log."""
+        while self._actions and self._actions[0][0] <= self._committed_count:
+            self._actions.popleft()[1]()
+        if self._unsent_entries:
+            self._effects.append_entries(self._unsent_entries)
+            self._unsent_entries = []

@@ -1,0 +1,60 @@
+"""The configuration of a coordinator process."""
+
+from dataclasses import dataclass
+
+from splitserve.coordinator.settings import Settings, Topology
+from splitserve.errors import UserError
+from splitserve.model.config import ModelConfig
+from splitserve.rpc.address import format_address, parse_address
+from splitserve.rpc.tls import Credentials, require_credentials
+
+
+@dataclass(frozen=True)
+class CoordinatorConfig:
+    name: str
+    host: str
+    port: int
+    credentials: Credentials | None
+    worker_addresses: dict[str, str]  # By name, in slot order.
+    etcd_endpoints: list[str]
+    cluster_name: str
+    retention_s: float
+    worker_timeout_s: float
+    topology: Topology
+    settings: Settings
+
+    def validate_against(self, model: ModelConfig) -> None:
+        topology = self.topology
+        if len(self.worker_addresses) < topology.slot_count:
+            raise UserError(
+                f"--rpc lists {len(self.worker_addresses)} workers, but --shards "
+                f"{topology.shard_count}, --replicas {topology.copy_count - 1} and --groups "
+                f"{topology.group_count} need {topology.slot_count}"
+            )
+        if topology.shard_count > model.layer_count:
+            raise UserError(
+                f"--shards is {topology.shard_count}, but the model has {model.layer_count} layers"
+            )
+        if topology.context_length > model.context_length:
+            raise UserError(
+                f"--ctx-size is {topology.context_length}, "
+                f"but the model's context length is {model.context_length}"
+            )
+        split = topology.tensor_split
+        if split and (len(split) != topology.shard_count or not all(x > 0 for x in split)):
+            raise UserError(f"--tensor-split must be {topology.shard_count} positive numbers")
+        for address in self.worker_addresses.values():
+            require_credentials(parse_address(address)[0], self.credentials)
+
+
+def parse_worker_addresses(items: list[str]) -> dict[str, str]:
+    """Parse `[NAME=]HOST:PORT` items. A worker without a name is named by its address."""
+    addresses: dict[str, str] = {}
+    for item in items:
+        name, _, text = item.rpartition("=")
+        address = format_address(*parse_address(text.strip()))
+        name = name.strip() or address
+        if name in addresses or address in addresses.values():
+            raise UserError(f"--rpc repeats the name or the address of {item!r}")
+        addresses[name] = address
+    return addresses

@@ -1,0 +1,198 @@
+"""Decides which workers and links of a group to avoid, and which steps are lost.
+
+A late step accuses nobody. It triggers a poll, and the reports show where the step is: on a worker
+that does not answer, on a device that takes too long, or between two workers.
+"""
+
+import itertools
+import statistics
+from dataclasses import dataclass
+
+from splitserve.coordinator.clock import Clock
+from splitserve.coordinator.health import DurationEstimate, Health, LinkHealth, WorkerHealth
+from splitserve.coordinator.interface import Effects, Route
+from splitserve.rpc.worker_messages import Poll, Report
+
+POLL_INTERVAL_S = 0.1
+URGENT_POLL_INTERVAL_S = 0.015
+POLL_RETRY_S = 0.5
+LATE_STEP_FACTOR = 1.25
+SLOW_DEVICE_FACTOR = 4
+HUNG_DEVICE_FACTOR = 20
+MIN_MARGIN_S = 0.025
+MAX_MARGIN_S = 1.0
+DOWN_TIMEOUT_S = 2.0
+
+Link = tuple[int, int]  # Sender and receiver.
+
+
+@dataclass(slots=True)
+class _TrackedStep:
+    route: Route
+    row_count: int
+    issued_at: float
+    forwarded_at: float  # When it left for `route[hop]`.
+    hop: int = 0  # The first worker that is not known to have finished it.
+
+
+class FailureDetector:
+    def __init__(self, clock: Clock, effects: Effects) -> None:
+        self.workers: dict[int, WorkerHealth] = {}  # The connected members.
+        self.links: dict[Link, LinkHealth] = {}
+        self._clock = clock
+        self._effects = effects
+        self._steps: dict[int, _TrackedStep] = {}
+        self._latency = DurationEstimate()
+        self._margin_s = MAX_MARGIN_S
+        self._poll_ids = itertools.count(1)
+
+    def get_health(self, worker_id: int) -> Health:
+        worker = self.workers.get(worker_id)
+        return worker.verdict.health if worker else Health.DOWN
+
+    def add_worker(self, worker_id: int) -> None:
+        self.workers[worker_id] = WorkerHealth()
+        self._poll_worker(worker_id)
+
+    def remove_worker(self, worker_id: int) -> None:
+        self.workers.pop(worker_id, None)
+        self.links = {link: state for link, state in self.links.items() if worker_id not in link}
+
+    def track_step(self, step_id: int, route: Route, row_count: int) -> None:
+        self._steps[step_id] = _TrackedStep(route, row_count, self._clock.now, self._clock.now)
+
+    def untrack_step(self, step_id: int, *, has_result: bool) -> None:
+        step = self._steps.pop(step_id)
+        if has_result:
+            self._latency.add_sample(self._clock.now - step.issued_at, step.row_count)
+
+    def poll_workers(self, min_interval_s: float) -> None:
+        for worker_id, worker in self.workers.items():
+            interval_s = POLL_RETRY_S * len(worker.open_polls) or min_interval_s
+            if self._clock.now - worker.polled_at >= interval_s:
+                self._poll_worker(worker_id)
+
+    def is_expected(self, worker_id: int, report: Report) -> bool:
+        return report.poll_id in self.workers[worker_id].open_polls
+
+    def handle_report(self, worker_id: int, report: Report) -> list[int]:
+        """Return the ids of the steps that an expected report shows to be lost."""
+        now, worker = self._clock.now, self.workers[worker_id]
+        polled_at = worker.open_polls[report.poll_id]
+        worker.open_polls.clear()
+        worker.change_count = report.change_count
+        if report.headers is None:
+            worker.round_trip.add_sample(now, min(now - polled_at, self._get_timeout(worker)))
+        self._judge_device(worker, report)
+        for sender in report.probed_by:
+            if link := self.links.get((sender, worker_id)):
+                link.heard_at, link.is_confirmed = now, True
+        return self._find_lost_steps(worker_id, report, polled_at)
+
+    def handle_tick(self) -> None:
+        self._margin_s = self._compute_margin()
+        late_before = self._clock.now - LATE_STEP_FACTOR * self._latency.duration_s
+        has_unexplained_delay = any(
+            step.issued_at < late_before and not any(map(self.get_health, step.route))
+            for step in self._steps.values()
+        )
+        self.poll_workers(URGENT_POLL_INTERVAL_S if has_unexplained_delay else POLL_INTERVAL_S)
+
+    def update_verdicts(self) -> tuple[list[int], list[Link]]:
+        """Return the workers and links whose health changed."""
+        now = self._clock.now
+        workers = [
+            worker_id
+            for worker_id, worker in self.workers.items()
+            if worker.verdict.update_health(now, *self._judge_worker(worker))
+        ]
+        links = [
+            link
+            for link, state in self.links.items()
+            if state.verdict.update_health(now, self._judge_link(state), "loses steps")
+        ]
+        return workers, links
+
+    def _poll_worker(self, worker_id: int) -> None:
+        worker, poll_id = self.workers[worker_id], next(self._poll_ids)
+        worker.open_polls[poll_id] = worker.polled_at = self._clock.now
+        probe = [
+            receiver
+            for (sender, receiver), link in self.links.items()
+            if sender == worker_id and link.verdict.health
+        ]
+        self._effects.send_to_worker(worker_id, Poll(poll_id, worker.change_count, probe))
+
+    def _compute_margin(self) -> float:
+        """Return how late a message may be, given the group's jitter and the load on its links."""
+        # The median, so that a faulty worker cannot extend its own deadline.
+        jitter_s = statistics.median(
+            [worker.round_trip.peak_jitter_s for worker in self.workers.values()] or [0.0]
+        )
+        mean_rows = sum(step.row_count for step in self._steps.values()) / (len(self._steps) or 1)
+        queueing_s = self._latency.duration_s * min(self._latency.get_size_ratio(mean_rows), 4) / 2
+        return min(max(MIN_MARGIN_S, 2 * jitter_s, queueing_s), MAX_MARGIN_S)
+
+    def _get_timeout(self, worker: WorkerHealth) -> float:
+        is_sending_inventory = worker.change_count == 0
+        return DOWN_TIMEOUT_S if is_sending_inventory else worker.round_trip.base_s + self._margin_s
+
+    def _judge_worker(self, worker: WorkerHealth) -> tuple[Health, str]:
+        silence_s = self._clock.now - next(iter(worker.open_polls.values()), self._clock.now)
+        if silence_s > DOWN_TIMEOUT_S:
+            return Health.DOWN, "does not answer"
+        if silence_s > self._get_timeout(worker) and worker.device_evidence < Health.DOWN:
+            return Health.SUSPECT, "answers late"
+        return worker.device_evidence, "runs steps too slowly"
+
+    def _judge_device(self, worker: WorkerHealth, report: Report) -> None:
+        def get_expected_s(row_count: int) -> float:
+            return worker.step_time.duration_s * worker.step_time.get_size_ratio(row_count)
+
+        def is_slow(duration_us: int, row_count: int) -> bool:
+            expected_s = get_expected_s(row_count)
+            limit_s = max(SLOW_DEVICE_FACTOR * expected_s, expected_s + self._margin_s)
+            return duration_us / 1e6 > limit_s
+
+        has_slow_step = is_slow(report.running_us, report.running_row_count)
+        for step in report.finished_steps:
+            has_slow_step |= is_slow(step.duration_us, step.row_count)
+            worker.step_time.add_sample(step.duration_us / 1e6, step.row_count)
+        hung_s = DOWN_TIMEOUT_S + HUNG_DEVICE_FACTOR * get_expected_s(report.running_row_count)
+        if report.running_us / 1e6 > hung_s:
+            worker.device_evidence = Health.DOWN
+        else:
+            worker.device_evidence = Health.SUSPECT if has_slow_step else Health.HEALTHY
+
+    def _judge_link(self, link: LinkHealth) -> Health:
+        if link.is_confirmed and link.verdict.health == Health.HEALTHY:
+            return Health.HEALTHY  # It is no longer probed.
+        silence_s = self._clock.now - link.heard_at
+        if silence_s > DOWN_TIMEOUT_S:
+            return Health.DOWN
+        is_heard = link.is_confirmed and silence_s < 3 * POLL_INTERVAL_S + self._margin_s
+        return Health.HEALTHY if is_heard else Health.SUSPECT
+
+    def _find_lost_steps(self, worker_id: int, report: Report, polled_at: float) -> list[int]:
+        now = self._clock.now
+        ages_s = {step.step_id: step.age_us / 1e6 for step in report.finished_steps}
+        lost_before = polled_at - self._get_timeout(self.workers[worker_id])
+        lost_step_ids = []
+        for step_id, step in self._steps.items():
+            if worker_id not in step.route:
+                continue
+            hop = step.route.index(worker_id)
+            if step_id in ages_s and hop >= step.hop:
+                step.hop, step.forwarded_at = hop + 1, now - ages_s[step_id]
+            elif step_id in report.pending_steps:
+                step.hop = max(step.hop, hop)
+            elif hop == min(step.hop, len(step.route) - 1) and step.forwarded_at < lost_before:
+                lost_step_ids.append(step_id)
+                if 0 < step.hop < len(step.route):
+                    self._suspect_link((step.route[hop - 1], worker_id))
+        return lost_step_ids
+
+    def _suspect_link(self, link: Link) -> None:
+        state = self.links.setdefault(link, LinkHealth(self._clock.now))
+        if state.is_confirmed:
+            state.heard_at, state.is_confirmed = self._clock.now, False

@@ -1,0 +1,44 @@
+"""The connections from gateways. They outlive a term, so that a takeover needs no reconnection."""
+
+import itertools
+from collections.abc import Callable
+
+from splitserve.coordinator.interface import Event, GatewayDisconnected, GatewayMessage
+from splitserve.rpc.connection import Connection
+from splitserve.rpc.frame import Envelope
+from splitserve.rpc.session_messages import Announcement, ToGateway
+
+
+class GatewayServer:
+    def __init__(
+        self,
+        dispatch_event: Callable[[Event], None],
+        build_announcement: Callable[[], Announcement],
+    ) -> None:
+        self._dispatch_event = dispatch_event
+        self._build_announcement = build_announcement
+        self._next_ids = itertools.count()
+        self._ids: dict[Connection, int] = {}
+        self._connections: dict[int, Connection] = {}
+
+    def send_message(self, gateway_id: int, message: ToGateway) -> None:
+        if connection := self._connections.get(gateway_id):
+            connection.send_message(message)
+
+    def send_announcement(self) -> None:
+        announcement = self._build_announcement()
+        for connection in self._ids:
+            connection.send_message(announcement)
+
+    def handle_open(self, connection: Connection) -> None:
+        gateway_id = self._ids[connection] = next(self._next_ids)
+        self._connections[gateway_id] = connection
+        connection.send_message(self._build_announcement())
+
+    def handle_message(self, connection: Connection, envelope: Envelope) -> None:
+        self._dispatch_event(GatewayMessage(self._ids[connection], envelope.message))
+
+    def handle_close(self, connection: Connection) -> None:
+        gateway_id = self._ids.pop(connection)
+        del self._connections[gateway_id]
+        self._dispatch_event(GatewayDisconnected(gateway_id))

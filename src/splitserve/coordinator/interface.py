@@ -1,0 +1,135 @@
+"""The boundary of the I/O-free core: the events that go in and the effects that come out."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple, Protocol
+
+from splitserve.rpc.session_messages import FromGateway, ToGateway
+from splitserve.rpc.worker_messages import ControlMessage, WorkerEvent
+from splitserve.tokenlog.entries import LogEntry, StoredSession
+
+Route = tuple[int, ...]  # One worker id per shard.
+
+
+class Slot(NamedTuple):
+    group: int
+    shard: int
+    copy: int
+
+
+@dataclass(slots=True)
+class Tick:
+    """Due every `TICK_INTERVAL_S`."""
+
+
+@dataclass(slots=True)
+class WorkerConnected:
+    worker_id: int
+    incarnation: int
+    memory_limit: int
+
+
+@dataclass(slots=True)
+class WorkerDisconnected:
+    worker_id: int
+    reason: str
+    is_refused: bool = False  # The worker is reachable but unfit to serve.
+
+
+@dataclass(slots=True)
+class KvPoolReady:
+    worker_id: int
+    graph: str  # The digest that the shard's graph will have.
+
+
+@dataclass(slots=True)
+class WeightsReady:
+    worker_id: int
+
+
+@dataclass(slots=True)
+class WorkerMessage:
+    worker_id: int
+    incarnation: int
+    message: WorkerEvent
+
+
+@dataclass(slots=True)
+class GatewayMessage:
+    gateway_id: int
+    message: FromGateway
+
+
+@dataclass(slots=True)
+class GatewayDisconnected:
+    gateway_id: int
+
+
+@dataclass(slots=True)
+class EntriesCommitted:
+    """Also raised by the log's idle heartbeats, so its absence means that there is no quorum."""
+
+    entry_count: int
+
+
+@dataclass(slots=True)
+class SessionLoaded:
+    session_id: str
+    session: StoredSession | None
+
+
+@dataclass(slots=True)
+class TagsLoaded:
+    group: int
+    tags: Sequence[int]
+    sessions: Sequence[StoredSession]
+
+
+@dataclass(slots=True)
+class SessionsExpired:
+    tags: Sequence[int]
+
+
+Event = (
+    Tick
+    | WorkerConnected
+    | WorkerDisconnected
+    | KvPoolReady
+    | WeightsReady
+    | WorkerMessage
+    | GatewayMessage
+    | GatewayDisconnected
+    | EntriesCommitted
+    | SessionLoaded
+    | TagsLoaded
+    | SessionsExpired
+)
+
+
+class Effects(Protocol):
+    """No method blocks, fails or calls back into the core. Outcomes arrive later, as events."""
+
+    def set_epoch(self, epoch: int) -> None:
+        """Stamp later frames with `epoch`."""
+
+    def connect_worker(self, worker_id: int, address: str) -> None:
+        """Keep a connection to the worker, closing the present one without an event."""
+
+    def release_worker(self, worker_id: int) -> None:
+        """Erase the worker's KV if it is reachable, and stop connecting to it."""
+
+    def provision_worker(self, worker_id: int, slot: Slot | None, peers: tuple[int, ...]) -> None:
+        """Load a slot's shard, raising `KvPoolReady` and then `WeightsReady`.
+
+        For None, stage every shard on the worker's disk. A disconnection or another call ends it.
+        """
+
+    def send_to_worker(self, worker_id: int, message: ControlMessage) -> None: ...
+
+    def send_to_gateway(self, gateway_id: int, message: ToGateway) -> None: ...
+
+    def append_entries(self, entries: Sequence[LogEntry]) -> None: ...
+
+    def load_session(self, session_id: str) -> None: ...
+
+    def load_tags(self, group: int, tags: Sequence[int]) -> None: ...

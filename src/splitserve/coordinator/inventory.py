@@ -1,0 +1,74 @@
+"""How much of each KV block each worker of a group holds.
+
+These are hints: workers check every access themselves, so a wrong hint costs a retry.
+"""
+
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitserve.coordinator.interface import Route
+from splitserve.coordinator.sequence import Block
+from splitserve.rpc.worker_messages import BLOCK_STATE, BlockCopy, Segment
+
+
+class KvInventory:
+    def __init__(self, block_count: int, block_size: int) -> None:
+        self.block_size = block_size
+        self.generations = np.zeros(block_count, np.int64)
+        self._valid_lengths = np.zeros((0, block_count), np.int16)
+        self._rows: dict[int, int] = {}
+
+    def reset_worker(self, worker_id: int) -> None:
+        if worker_id not in self._rows:
+            self._rows[worker_id] = len(self._rows)
+            self._valid_lengths = np.pad(self._valid_lengths, ((0, 1), (0, 0)))
+        self.get_lengths(worker_id)[:] = 0
+
+    def reset_block(self, block: int, generation: int) -> None:
+        self.generations[block] = generation
+        self._valid_lengths[:, block] = 0
+
+    def get_lengths(self, worker_id: int) -> NDArray[np.int16]:
+        return self._valid_lengths[self._rows[worker_id], :]
+
+    def get_max_lengths(self, worker_ids: Iterable[int]) -> NDArray[np.int16]:
+        lengths: NDArray[np.int16] = self._valid_lengths[self._get_rows(worker_ids)].max(
+            axis=0, initial=0
+        )
+        return lengths
+
+    def get_max_length(self, block: int) -> int:
+        return int(self._valid_lengths[:, block].max())
+
+    def count_computed_tokens(self, chain: Sequence[Block]) -> dict[int, int]:
+        """Return, per worker, how many leading tokens of `chain` have KV."""
+        lengths = self._valid_lengths[:, [block.header.block for block in chain]]
+        follows_full_blocks = np.logical_and.accumulate(lengths[:, :-1] == self.block_size, axis=1)
+        counts = lengths[:, 0] + (lengths[:, 1:] * follows_full_blocks).sum(axis=1)
+        return dict(zip(self._rows, counts.tolist(), strict=True))
+
+    def apply_states(self, worker_id: int, block_states: bytes) -> list[tuple[int, int]]:
+        """Record what a worker reported. Return its (block, generation) pairs that are not ours."""
+        states = np.frombuffer(block_states, BLOCK_STATE)
+        is_current = states["generation"] == self.generations[states["block"]]
+        self.get_lengths(worker_id)[states["block"]] = states["valid_length"] * is_current
+        unknown = states[~is_current & (states["generation"] != 0)]
+        return list(zip(unknown["block"].tolist(), unknown["generation"].tolist(), strict=True))
+
+    def apply_step(self, route: Route, segments: Sequence[Segment]) -> None:
+        blocks = np.array([segment.block for segment in segments])
+        is_current = self.generations[blocks] == [segment.generation for segment in segments]
+        ends = [segment.position % self.block_size + segment.row_count for segment in segments]
+        cells = np.array(self._get_rows(route))[:, None], blocks
+        self._valid_lengths[cells] = np.maximum(self._valid_lengths[cells], is_current * ends)
+
+    def apply_copy(self, worker_ids: Iterable[int], copy: BlockCopy) -> None:
+        rows = self._get_rows(worker_ids)
+        self._valid_lengths[rows, copy.target.block] = np.minimum(
+            self._valid_lengths[rows, copy.source], copy.token_count
+        )
+
+    def _get_rows(self, worker_ids: Iterable[int]) -> list[int]:
+        return [self._rows[worker_id] for worker_id in worker_ids]

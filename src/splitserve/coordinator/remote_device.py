@@ -1,0 +1,87 @@
+"""Device commands on one connection to a worker: the handshake, and the loading of shards."""
+
+import asyncio
+from collections.abc import Iterable, Sequence
+
+from splitserve.coordinator.model_store import ModelStore
+from splitserve.errors import UserError
+from splitserve.model.shard import Blob, Shard
+from splitserve.rpc.connection import Connection
+from splitserve.rpc.worker_messages import (
+    AllocateBuffer,
+    FreeBuffer,
+    Hello,
+    LoadBlob,
+    RegisterGraph,
+    SetKvPool,
+    WorkerInfo,
+)
+from splitserve.tensor.graph import hash_graph
+from splitserve.tensor.self_test import EXPECTED_DIGEST
+
+CONCURRENT_LOAD_COUNT = 2  # One blob is read and verified while the other is on the link.
+
+
+class RemoteDevice:
+    """Methods raise `ConnectionError`, or `RemoteError` or `UserError` for an unfit worker."""
+
+    def __init__(self, connection: Connection, hello: Hello, store: ModelStore) -> None:
+        self._connection = connection
+        self._hello = hello
+        self._store = store
+
+    async def get_info(self) -> WorkerInfo:
+        info = await self._connection.send_request(self._hello)
+        if not isinstance(info, WorkerInfo):
+            raise UserError(f"it answered Hello with {type(info).__name__}")
+        if info.self_test_digest != EXPECTED_DIGEST:
+            raise UserError(
+                f"its self-test gives different bits (digest {info.self_test_digest[:16]}, "
+                f"expected {EXPECTED_DIGEST[:16]}); check its splitserve version and hardware"
+            )
+        return info
+
+    async def allocate_shard(self, shard: Shard, pool_handle: str) -> None:
+        """Keep what the worker already holds of `shard`, and free everything else."""
+        info = await self.get_info()
+        await self._free_buffers(set(info.buffers) - {buffer.handle for buffer in shard.buffers})
+        await self._connection.send_request(SetKvPool(pool_handle, shard.kv_layout))
+
+    async def load_shard(self, shard: Shard, peers: tuple[int, ...]) -> None:
+        # The graph is registered last and goes with any of its buffers, so it proves the weights.
+        if hash_graph(shard.encoded_graph) in (await self.get_info()).graphs:
+            return
+        for buffer in shard.buffers:
+            await self._connection.send_request(AllocateBuffer(buffer.handle, buffer.size))
+        blobs = [(blob, buffer.handle) for buffer in shard.buffers for blob in buffer.blobs]
+        await self._load_blobs(blobs, peers)
+        await self._connection.send_request(RegisterGraph(shard.encoded_graph))
+
+    async def stage_shards(self, shards: Sequence[Shard]) -> None:
+        buffers = [buffer for shard in shards for buffer in shard.buffers]
+        await self._load_blobs([(blob, None) for buffer in buffers for blob in buffer.blobs], ())
+
+    async def free_memory(self) -> None:
+        info = await self.get_info()
+        await self._connection.send_request(SetKvPool("", None))
+        await self._free_buffers(info.buffers)
+
+    async def _free_buffers(self, handles: Iterable[str]) -> None:
+        for handle in handles:
+            await self._connection.send_request(FreeBuffer(handle))
+
+    async def _load_blobs(
+        self, blobs: Iterable[tuple[Blob, str | None]], peers: tuple[int, ...]
+    ) -> None:
+        remaining = iter(blobs)
+
+        async def load_remaining() -> None:
+            for blob, handle in remaining:
+                digest = await asyncio.to_thread(blob.get_digest)
+                with self._store.offer_blob(digest, blob):
+                    request = LoadBlob(digest, blob.size, handle, blob.offset, peers)
+                    await self._connection.send_request(request)
+
+        async with asyncio.TaskGroup() as tasks:
+            for _ in range(CONCURRENT_LOAD_COUNT):
+                tasks.create_task(load_remaining())

@@ -1,0 +1,61 @@
+"""One generation's tokens, and the KV blocks that hold them."""
+
+from __future__ import annotations
+
+import itertools
+from array import array
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+
+from splitserve.rpc.session_messages import FinishReason, SessionRequest
+from splitserve.rpc.worker_messages import BlockHeader
+
+
+def generate_ids(term: int) -> Iterator[int]:
+    """Return increasing ids that exceed those of every earlier term."""
+    return itertools.count((term << 40) + 1)
+
+
+@dataclass(slots=True, eq=False)
+class Block:
+    """One generation of a KV block: a node of the prefix tree."""
+
+    header: BlockHeader
+    parent: Block | None
+    tokens: array[int] = field(default_factory=lambda: array("i"))  # Empty until it is labelled.
+    lookup_key: tuple[int | str, int] | None = None
+    reference_count: int = 0
+    child_count: int = 0
+    is_erased: bool = False  # Its session is gone, so it is freed once nothing depends on it.
+
+    def list_chain(self) -> list[Block]:
+        """Return the blocks from the root to this one."""
+        chain = [self]
+        while parent := chain[-1].parent:
+            chain.append(parent)
+        return chain[::-1]
+
+
+class Sequence:
+    """The prompt and the generated tokens, including those that the log has yet to commit."""
+
+    def __init__(self, tag: int, request: SessionRequest, generated: Iterable[int] = ()) -> None:
+        self.tag = tag
+        self.tenant = request.tenant
+        self.sampling = request.sampling.encode()
+        self.tokens = array("i", request.prompt)
+        self.prompt_length = len(self.tokens)
+        self.max_length = self.prompt_length + request.max_tokens
+        self.tokens.extend(generated)
+        self.blocks: list[Block] = []
+        self._stop_token_ids = request.stop_token_ids
+
+    @property
+    def position(self) -> int:
+        return len(self.tokens) - self.prompt_length
+
+    @property
+    def finish_reason(self) -> FinishReason | None:
+        if self.position and self.tokens[-1] in self._stop_token_ids:
+            return "stop"
+        return "length" if len(self.tokens) >= self.max_length else None

@@ -1,0 +1,107 @@
+"""The coordinator process: it stands by, serves a term when elected, and stands by again."""
+
+import asyncio
+import logging
+
+from splitserve.coordinator.config import CoordinatorConfig
+from splitserve.coordinator.gateway_server import GatewayServer
+from splitserve.coordinator.interface import Event
+from splitserve.coordinator.model_store import ModelStore
+from splitserve.coordinator.term import Term
+from splitserve.errors import UserError
+from splitserve.model.loader import Model
+from splitserve.rpc.endpoint import Endpoint
+from splitserve.rpc.session_messages import Announcement, ClusterStatus, FromGateway
+from splitserve.tokenlog.election import win_election
+from splitserve.tokenlog.etcd import EtcdClient
+from splitserve.tokenlog.transaction import LeadershipLostError
+
+logger = logging.getLogger(__name__)
+
+ANNOUNCEMENT_INTERVAL_S = 0.1
+LOG_CHECK_INTERVAL_S = 0.5
+
+
+class CoordinatorServer:
+    def __init__(self, config: CoordinatorConfig, model: Model, tokenizer_fingerprint: str) -> None:
+        self._config = config
+        self._store = ModelStore(model)
+        self._tokenizer_fingerprint = tokenizer_fingerprint
+        self._endpoint = Endpoint(FromGateway, config.credentials)
+        self._gateways = GatewayServer(self._dispatch_event, self._build_announcement)
+        self._term: Term | None = None
+        self._log_leader: str | None = None
+        self._log_problem: str | None = "the log's members have not answered yet"
+
+    async def run(self) -> None:
+        config = self._config
+        listener = await self._endpoint.listen(config.host, config.port, self._gateways)
+        try:
+            async with (
+                EtcdClient(config.etcd_endpoints, config.credentials) as etcd,
+                asyncio.TaskGroup() as tasks,
+            ):
+                tasks.create_task(self._send_announcements())
+                tasks.create_task(self._check_log(etcd))
+                while True:
+                    await self._serve_term(etcd)
+        except* UserError as errors:
+            raise _get_first_error(errors) from None
+        finally:
+            listener.close()
+
+    async def _serve_term(self, etcd: EtcdClient) -> None:
+        logger.info("standing by")
+        leadership = await win_election(etcd, self._config.cluster_name, self._config.name)
+        logger.info("elected at epoch %d", leadership.epoch)
+        self._endpoint.epoch = leadership.epoch
+        self._term = Term(self._config, self._store, etcd, leadership, self._gateways)
+        try:
+            await self._term.run()
+        except* LeadershipLostError:
+            logger.warning("another coordinator has taken over")
+        except* UserError:
+            raise
+        except* Exception:
+            logger.exception("resigning after an internal error")
+
+    def _dispatch_event(self, event: Event) -> None:
+        if self._term:
+            self._term.dispatch_event(event)
+
+    def _get_status(self) -> ClusterStatus | None:
+        if self._term is None or self._term.core is None:
+            return None
+        status = self._term.core.get_status()
+        status.counters["weight_bytes_sent"] = self._store.sent_bytes
+        if status.state == "healthy" and self._log_problem:
+            status.state, status.reason = "degraded", self._log_problem
+        return status
+
+    def _build_announcement(self) -> Announcement:
+        return Announcement(
+            self._config.name,
+            self._endpoint.epoch,
+            self._log_leader,
+            self._tokenizer_fingerprint,
+            self._config.topology.context_length,
+            self._get_status(),
+        )
+
+    async def _send_announcements(self) -> None:
+        while True:
+            await asyncio.sleep(ANNOUNCEMENT_INTERVAL_S)
+            self._gateways.send_announcement()
+
+    async def _check_log(self, etcd: EtcdClient) -> None:
+        while True:
+            self._log_leader, (healthy_count, member_count) = await asyncio.gather(
+                etcd.get_leader_name(), etcd.count_healthy_members()
+            )
+            problem = f"{healthy_count} of the log's {member_count} members are healthy"
+            self._log_problem = problem if healthy_count < member_count else None
+            await asyncio.sleep(LOG_CHECK_INTERVAL_S)
+
+
+def _get_first_error(error: Exception) -> Exception:
+    return _get_first_error(error.exceptions[0]) if isinstance(error, ExceptionGroup) else error

@@ -1,0 +1,152 @@
+"""Connects one term's core to workers, gateways, the token log and the clock."""
+
+import asyncio
+import time
+from collections.abc import Sequence
+
+from splitserve.coordinator import interface as events
+from splitserve.coordinator.bootstrap import prepare_cluster_record
+from splitserve.coordinator.clock import TICK_INTERVAL_S
+from splitserve.coordinator.config import CoordinatorConfig
+from splitserve.coordinator.core import CoordinatorCore
+from splitserve.coordinator.gateway_server import GatewayServer
+from splitserve.coordinator.model_store import ModelStore
+from splitserve.coordinator.validation import InvalidMessageError
+from splitserve.coordinator.worker_client import ClientContext, WorkerClient
+from splitserve.rpc.endpoint import Endpoint
+from splitserve.rpc.session_messages import ToGateway
+from splitserve.rpc.worker_messages import ControlMessage, FromWorker, Hello
+from splitserve.tokenlog.election import Leadership
+from splitserve.tokenlog.entries import LogEntry
+from splitserve.tokenlog.etcd import EtcdClient
+from splitserve.tokenlog.log import TokenLog
+
+
+class Term:
+    """Implements the core's `Effects` and the log's `LogListener`."""
+
+    _context: ClientContext
+
+    def __init__(
+        self,
+        config: CoordinatorConfig,
+        store: ModelStore,
+        etcd: EtcdClient,
+        leadership: Leadership,
+        gateways: GatewayServer,
+    ) -> None:
+        self.core: CoordinatorCore | None = None  # Set only while the term serves.
+        self._config = config
+        self._store = store
+        self._leadership = leadership
+        self._gateways = gateways
+        self._log = TokenLog(etcd, leadership, self, config.retention_s)
+        self._endpoint = Endpoint(FromWorker, config.credentials)
+        self._workers: dict[int, WorkerClient] = {}
+        self._requested_session_ids: list[str] = []
+        self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+    async def run(self) -> None:
+        """Serve until the leadership is lost or the core fails. Raises an `ExceptionGroup`."""
+        config, store, leadership = self._config, self._store, self._leadership
+        hello = Hello(leadership.cluster_id, leadership.epoch)
+        self.set_epoch(leadership.epoch)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._run_log())
+            record = await prepare_cluster_record(
+                leadership.cluster_state, config, store, self._endpoint, hello
+            )
+            shards = store.build_shards(record.placement)
+            self._context = ClientContext(
+                self._endpoint, hello, store, shards, tasks, self.dispatch_event
+            )
+            vocab_size = store.model.config.vocab_size
+            self.core = CoordinatorCore(
+                record, leadership.epoch, vocab_size, config.settings, self, time.monotonic()
+            )
+            try:
+                self._gateways.send_announcement()
+                tasks.create_task(self._send_ticks())
+                await self._failure
+            finally:
+                self.core = None
+
+    def dispatch_event(self, event: events.Event) -> None:
+        if self.core is None:
+            return
+        try:
+            self.core.handle_event(event, time.monotonic())
+        except InvalidMessageError:
+            raise
+        except Exception as error:
+            # The core may be inconsistent. The next term rebuilds it from the log and the workers.
+            self.core = None
+            self._failure.set_exception(error)
+
+    # LogListener
+
+    def handle_commit(self, entry_count: int) -> None:
+        self.dispatch_event(events.EntriesCommitted(entry_count))
+
+    def handle_expiry(self, tags: Sequence[int]) -> None:
+        self.dispatch_event(events.SessionsExpired(tags))
+
+    def is_session_loaded(self, tag: int) -> bool:
+        return self.core is not None and self.core.sessions.is_loaded(tag)
+
+    # Effects
+
+    def set_epoch(self, epoch: int) -> None:
+        self._endpoint.epoch = epoch
+
+    def connect_worker(self, worker_id: int, address: str) -> None:
+        if previous := self._workers.get(worker_id):
+            previous.close()
+        self._workers[worker_id] = WorkerClient(worker_id, address, self._context)
+
+    def release_worker(self, worker_id: int) -> None:
+        self._workers.pop(worker_id).release_worker()
+
+    def provision_worker(
+        self, worker_id: int, slot: events.Slot | None, peers: tuple[int, ...]
+    ) -> None:
+        self._workers[worker_id].provision_worker(slot, peers)
+
+    def send_to_worker(self, worker_id: int, message: ControlMessage) -> None:
+        self._workers[worker_id].send_message(message)
+
+    def send_to_gateway(self, gateway_id: int, message: ToGateway) -> None:
+        self._gateways.send_message(gateway_id, message)
+
+    def append_entries(self, entries: Sequence[LogEntry]) -> None:
+        self._log.append_entries(entries)
+
+    def load_session(self, session_id: str) -> None:
+        # After a takeover, hundreds of requests arrive in one iteration of the event loop.
+        if not self._requested_session_ids:
+            self._context.tasks.create_task(self._load_requested_sessions())
+        self._requested_session_ids.append(session_id)
+
+    def load_tags(self, group: int, tags: Sequence[int]) -> None:
+        async def load_tagged_sessions() -> None:
+            sessions = await self._log.load_tagged_sessions(tags)
+            self.dispatch_event(events.TagsLoaded(group, tags, sessions))
+
+        self._context.tasks.create_task(load_tagged_sessions())
+
+    async def _load_requested_sessions(self) -> None:
+        session_ids, self._requested_session_ids = self._requested_session_ids, []
+        sessions = await self._log.load_sessions(session_ids)
+        for session_id in session_ids:
+            self.dispatch_event(events.SessionLoaded(session_id, sessions.get(session_id)))
+
+    async def _run_log(self) -> None:
+        try:
+            await self._log.run()
+        finally:
+            self.core = None
+
+    async def _send_ticks(self) -> None:
+        while True:
+            self.dispatch_event(events.Tick())
+            await asyncio.sleep(TICK_INTERVAL_S)

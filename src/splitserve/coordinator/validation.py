@@ -1,0 +1,52 @@
+"""Checks well-formed messages for impossible contents, before they change any state."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from splitserve.rpc.session_messages import SessionRequest
+from splitserve.rpc.worker_messages import BLOCK_STATE, Report, StepResult, WorkerEvent
+
+
+class InvalidMessageError(Exception):
+    """A worker sent something impossible. The core is unchanged; close the worker's connection."""
+
+
+class ModelLimits(NamedTuple):
+    vocab_size: int
+    context_length: int
+
+
+def find_request_error(request: SessionRequest, limits: ModelLimits) -> str | None:
+    if not request.prompt or not _are_token_ids(request.prompt, limits):
+        return f"prompt must be a non-empty list of token ids below {limits.vocab_size}"
+    prompt_length = len(request.prompt) // 4
+    if not 0 < request.max_tokens <= limits.context_length - prompt_length:
+        return (
+            f"max_tokens is {request.max_tokens}, but the prompt has {prompt_length} tokens "
+            f"and the context length is {limits.context_length}"
+        )
+    return None
+
+
+def validate_worker_event(
+    message: WorkerEvent, limits: ModelLimits, block_count: int, block_size: int
+) -> None:
+    if isinstance(message, StepResult):
+        if not _are_token_ids(message.outputs, limits):
+            raise InvalidMessageError(f"outputs are not token ids below {limits.vocab_size}")
+        return
+    if len(message.block_states) % BLOCK_STATE.itemsize:
+        raise InvalidMessageError("block_states is truncated")
+    states = np.frombuffer(message.block_states, BLOCK_STATE)
+    headers = (message.headers or ()) if isinstance(message, Report) else ()
+    if (
+        (states["block"].view(np.uint32) >= block_count).any()
+        or (states["valid_length"].view(np.uint16) > block_size).any()
+        or not all(0 <= h.block < block_count and 0 < h.generation < 2**63 for h in headers)
+    ):
+        raise InvalidMessageError(f"a block is outside the pool of {block_count} blocks")
+
+
+def _are_token_ids(data: bytes, limits: ModelLimits) -> bool:
+    return len(data) % 4 == 0 and bool((np.frombuffer(data, np.uint32) < limits.vocab_size).all())
