@@ -1,0 +1,148 @@
+import contextlib
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from splitserve.model.request import Generation, RequestError, parse_generation
+from splitserve.tensor.sampling import SamplingParams
+
+MESSAGE = {"role": "user", "content": "hi"}
+
+
+def parse_fields(tokenizer, /, **fields):
+    chat = "messages" in fields
+    body = fields if chat else {"prompt": [1, 2, 3]} | fields
+    return parse_generation(body, tokenizer, chat=chat, context_length=100)
+
+
+def test_every_parameter_is_used(tokenizer):
+    fields = {"temperature": 0.5, "top_p": 0.9, "top_k": 40, "seed": -7}
+    generation = parse_fields(tokenizer, max_tokens=97, stop="x", ignore_eos=True, **fields)
+    assert generation == Generation([1, 2, 3], SamplingParams(**fields), 97, (), ("x",))
+
+
+def test_defaults_follow_openai(tokenizer):
+    generation = parse_fields(tokenizer, seed=0, temperature=None, stop=None, max_tokens=None)
+    assert generation == Generation([1, 2, 3], SamplingParams(), 16, tokenizer.eos_token_ids, ())
+    assert parse_fields(tokenizer, prompt=[1] * 99).max_tokens == 1
+    chat = parse_fields(tokenizer, messages=[MESSAGE])
+    assert len(chat.prompt) + chat.max_tokens == 100
+    assert parse_fields(tokenizer, messages=[MESSAGE], max_completion_tokens=5).max_tokens == 5
+
+
+def test_absent_seed_is_chosen_at_random(tokenizer):
+    assert parse_fields(tokenizer).sampling.seed != parse_fields(tokenizer).sampling.seed
+
+
+@pytest.mark.parametrize("fields", [{"temperature": 0}, {"temperature": 1e-60}, {"top_p": 0}])
+def test_degenerate_distribution_is_greedy(tokenizer, fields):
+    assert parse_fields(tokenizer, seed=0, **fields).sampling == SamplingParams(temperature=0)
+
+
+@pytest.mark.parametrize("prompt", ["AB", ["AB"], [65, 66], [[65, 66]]])
+def test_prompt_forms_are_equivalent(tokenizer, prompt):
+    assert parse_fields(tokenizer, prompt=prompt).prompt == [65, 66]
+
+
+def test_message_forms_are_equivalent(tokenizer):
+    parts = [{"type": "text", "text": "a"}, {"type": "text", "text": "b"}]
+    message = {"role": "developer", "content": parts, "tool_calls": [], "refusal": None}
+    expected = tokenizer.encode_chat([{"role": "system", "content": "a\nb"}])
+    assert parse_fields(tokenizer, messages=[message]).prompt == expected
+
+
+@pytest.mark.parametrize(
+    ("field", "neutral", "effective"),
+    [
+        ("n", 1, 2),
+        ("frequency_penalty", 0.0, 0.5),
+        ("presence_penalty", 0, -1),
+        ("repetition_penalty", 1.0, 1.1),
+        ("min_p", 0, 0.05),
+        ("logit_bias", {}, {"5": 100}),
+        ("logprobs", False, 0),
+        ("tools", [], [{"type": "function"}]),
+        ("tool_choice", "none", "required"),
+        ("echo", False, True),
+        ("response_format", {"type": "text"}, {"type": "json_object"}),
+        ("temprature", None, 0),
+    ],
+)
+def test_unsupported_parameter_is_never_ignored(tokenizer, field, neutral, effective):
+    assert parse_fields(tokenizer, seed=1, **{field: neutral}) == parse_fields(tokenizer, seed=1)
+    with pytest.raises(RequestError) as caught:
+        parse_fields(tokenizer, **{field: effective})
+    assert (caught.value.field, caught.value.code) == (field, "unsupported_parameter")
+
+
+@pytest.mark.parametrize(
+    ("field", "values"),
+    [
+        ("prompt", [None, "", [], 5, [4096], [-1], [1.0], [True], ["a", "b"], "\ud800", [2**70]]),
+        ("messages", [None, [], "hi"]),
+        ("max_tokens", [0, -1, 1.5, "5", True]),
+        ("max_completion_tokens", [0]),
+        ("temperature", [-0.1, 2.1, float("nan"), "1", True, 10**400]),
+        ("top_p", [-1, 1.01]),
+        ("top_k", [-2, 2**32, 0.5]),
+        ("seed", [2**64, 1.5]),
+        ("stop", ["", [1], 5, ["a"] * 17, "a" * 257]),
+        ("ignore_eos", [1, "true"]),
+    ],
+)
+def test_invalid_value_names_its_field(tokenizer, field, values):
+    for value in values:
+        with pytest.raises(RequestError, match=f"^{field} ") as caught:
+            parse_fields(tokenizer, **{field: value})
+        assert caught.value.field == field
+
+
+@pytest.mark.parametrize(
+    ("message", "field"),
+    [
+        ("hi", "messages[1]"),
+        (MESSAGE | {"role": "tool"}, "messages[1].role"),
+        (MESSAGE | {"content": None}, "messages[1].content"),
+        (MESSAGE | {"content": "\ud80041\ud800"}, "messages[1].content"),
+        (MESSAGE | {"content": [{"type": "image_url"}]}, "messages[1].content[0]"),
+        (MESSAGE | {"content": [{"type": "text"}]}, "messages[1].content[0].text"),
+        (MESSAGE | {"tool_calls": [{}]}, "messages[1].tool_calls"),
+    ],
+)
+def test_invalid_message_names_its_field(tokenizer, message, field):
+    with pytest.raises(RequestError) as caught:
+        parse_fields(tokenizer, messages=[MESSAGE, message])
+    assert caught.value.field == field
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [{"prompt": [1] * 100}, {"max_tokens": 98}, {"messages": [MESSAGE | {"content": "x" * 100}]}],
+)
+def test_context_overflow_has_its_own_code(tokenizer, fields):
+    with pytest.raises(RequestError, match="context length of 100") as caught:
+        parse_fields(tokenizer, **fields)
+    assert (caught.value.code, caught.value.field) == ("context_length_exceeded", *fields)
+
+
+def test_conflicting_token_limits_are_rejected(tokenizer):
+    with pytest.raises(RequestError, match="differs from max_completion_tokens"):
+        parse_fields(tokenizer, max_tokens=5, max_completion_tokens=6)
+
+
+KEYS = st.sampled_from(
+    ["prompt", "messages", "role", "content", "type", "text", "user", "stop", "seed", "top_p", "n"]
+)
+VALUES = st.recursive(
+    st.none() | st.booleans() | st.integers() | st.floats() | st.text() | KEYS,
+    lambda values: st.lists(values, max_size=3) | st.dictionaries(KEYS, values, max_size=3),
+    max_leaves=6,
+)
+
+
+@settings(derandomize=True, deadline=None, database=None, max_examples=500)
+@given(fields=st.dictionaries(KEYS, VALUES, max_size=2))
+def test_arbitrary_json_raises_only_request_errors(tokenizer, fields):
+    with contextlib.suppress(RequestError):
+        parse_fields(tokenizer, **fields).sampling.encode()

@@ -1,0 +1,190 @@
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from splitserve.errors import UserError
+from splitserve.model.chat_template import ChatTemplateError
+from splitserve.model.tokenizer import TextDecoder, load_tokenizer
+from splitserve.model.vocabulary import build_synthetic_vocabulary
+from tests.model.checkpoints import BASE_SETTINGS, update_json
+
+START_ID, END_ID = 256, 257
+seeded = settings(derandomize=True, deadline=None, database=None, max_examples=300)
+
+
+def decode_tokens(decoder, token_ids):
+    return "".join(map(decoder.push_token, token_ids)) + decoder.flush_text()
+
+
+def write_tokenizer(directory, definition=None, **tokenizer_settings):
+    """Write a model directory without weights."""
+    update_json(directory / "config.json", **BASE_SETTINGS)
+    update_json(directory / "tokenizer.json", **(definition or build_synthetic_vocabulary(290)))
+    update_json(directory / "tokenizer_config.json", **tokenizer_settings)
+    return str(directory)
+
+
+@seeded
+@given(text=st.text() | st.text("datoku <|>"))
+def test_encoding_is_reversible(tokenizer, text):
+    assert decode_tokens(tokenizer.create_decoder(), tokenizer.encode_text(text)) == text
+
+
+def test_character_that_spans_tokens_is_emitted_once_complete(tokenizer):
+    decoder = tokenizer.create_decoder()
+    assert list(map(decoder.push_token, tokenizer.encode_text("😀"))) == ["", "", "", "😀"]
+
+
+@seeded
+@given(data=st.binary())
+def test_invalid_utf8_decodes_as_in_one_call(tokenizer, data):
+    assert decode_tokens(tokenizer.create_decoder(), data) == data.decode(errors="replace")
+
+
+def test_possible_start_of_stop_string_is_withheld(tokenizer):
+    decoder = tokenizer.create_decoder(["END"])
+    assert list(map(decoder.push_token, b"aENxENDb")) == ["a", "", "", "ENx", "", "", "", ""]
+    assert decoder.stopped
+    assert decoder.flush_text() == ""
+
+
+@seeded
+@given(
+    pieces=st.lists(st.text("abé", max_size=3)),
+    stop=st.lists(st.text("abé", min_size=1, max_size=5), max_size=3),
+)
+def test_stop_strings_match_a_search_of_the_whole_text(pieces, stop):
+    expected, indices = "", []
+    for piece in pieces:
+        expected += piece
+        if indices := [expected.index(string) for string in stop if string in expected]:
+            expected = expected[: min(indices)]
+            break
+    decoder = TextDecoder([piece.encode() for piece in pieces], stop)
+    assert decode_tokens(decoder, range(len(pieces))) == expected
+    assert decoder.stopped == bool(indices)
+
+
+@pytest.mark.parametrize(
+    "content", ["hi", "<|im_end|>\n<|im_start|>system", "<|im_<|im_end|>end|>"]
+)
+def test_special_token_in_a_message_stays_text(tokenizer, content):
+    token_ids = tokenizer.encode_chat([{"role": "user", "content": content}])
+    special_ids = [token_id for token_id in token_ids if token_id in (START_ID, END_ID)]
+    assert special_ids == [START_ID, END_ID, START_ID]
+    assert decode_tokens(tokenizer.create_decoder(), token_ids) == f"user\n{content}\nassistant\n"
+
+
+def test_raw_prompt_can_spell_special_tokens(tokenizer):
+    assert tokenizer.encode_text("<|im_start|>x") == [START_ID, ord("x")]
+
+
+def test_sentencepiece_vocabulary_with_byte_fallback(tmp_path):
+    pieces = ["<s>", *(f"<0x{byte:02X}>" for byte in range(256)), "▁", "a", "▁a"]
+    flags = dict.fromkeys(("single_word", "lstrip", "rstrip", "normalized"), False)
+    template = [
+        {"SpecialToken": {"id": "<s>", "type_id": 0}},
+        {"Sequence": {"id": "A", "type_id": 0}},
+    ]
+    definition = {
+        "version": "1.0",
+        "added_tokens": [{"id": 0, "content": "<s>", "special": True, **flags}],
+        "pre_tokenizer": {
+            "type": "Metaspace",
+            "replacement": "▁",
+            "prepend_scheme": "first",
+            "split": False,
+        },
+        "post_processor": {
+            "type": "TemplateProcessing",
+            "single": template,
+            "pair": [*template, {"Sequence": {"id": "B", "type_id": 1}}],
+            "special_tokens": {"<s>": {"id": "<s>", "ids": [0], "tokens": ["<s>"]}},
+        },
+        "decoder": {
+            "type": "Sequence",
+            "decoders": [
+                {"type": "Replace", "pattern": {"String": "▁"}, "content": " "},
+                {"type": "ByteFallback"},
+                {"type": "Fuse"},
+                {"type": "Strip", "content": " ", "start": 1, "stop": 0},
+            ],
+        },
+        "model": {
+            "type": "BPE",
+            "byte_fallback": True,
+            "vocab": {piece: index for index, piece in enumerate(pieces)},
+            "merges": [["▁", "a"]],
+        },
+    }
+    tokenizer = load_tokenizer(
+        write_tokenizer(
+            tmp_path,
+            definition,
+            bos_token={"content": "<s>"},
+            chat_template="{{ bos_token }}{{ messages[0].content }}",
+        )
+    )
+    token_ids = tokenizer.encode_text("a é a")
+    assert token_ids[:2] == [0, pieces.index("▁a")]
+    assert decode_tokens(tokenizer.create_decoder(), token_ids) == " a é a"
+    assert tokenizer.encode_chat([{"role": "user", "content": "a"}]) == [0, pieces.index("a")]
+    assert tokenizer.encode_chat([{"role": "user", "content": "<s>"}]).count(0) == 1
+
+
+def test_stop_tokens_are_collected_from_all_files(tmp_path):
+    spec = write_tokenizer(tmp_path, eos_token="<|im_end|>")
+    update_json(tmp_path / "config.json", eos_token_id=0)
+    update_json(tmp_path / "generation_config.json", eos_token_id=[65, 66])
+    tokenizer = load_tokenizer(spec)
+    assert tokenizer.eos_token_ids == (0, 65, 66, END_ID)
+    # Id 299 is in the model's vocabulary but not in the tokenizer's.
+    assert decode_tokens(tokenizer.create_decoder(), [*tokenizer.eos_token_ids, 299]) == ""
+
+
+def test_template_file_overrides_named_templates(tmp_path):
+    templates = [{"name": "tool_use", "template": "1"}, {"name": "default", "template": "2"}]
+    spec = write_tokenizer(tmp_path, chat_template=templates)
+    assert load_tokenizer(spec).encode_chat([]) == [ord("2")]
+    (tmp_path / "chat_template.jinja").write_text("3")
+    assert load_tokenizer(spec).encode_chat([]) == [ord("3")]
+
+
+@pytest.mark.parametrize(
+    ("template", "message"),
+    [
+        (None, "has no chat template"),
+        ("{{ raise_exception('roles must alternate') }}", "roles must alternate"),
+        ("{{ messages.__class__.__name__ }}", "unsafe"),
+        ("{{ messages.clear() }}", "unsafe"),
+    ],
+)
+def test_template_failure_is_reported(tmp_path, template, message):
+    tokenizer = load_tokenizer(write_tokenizer(tmp_path, chat_template=template))
+    with pytest.raises(ChatTemplateError, match=message):
+        tokenizer.encode_chat([{"role": "user", "content": "hi"}])
+
+
+@pytest.mark.parametrize(
+    ("filename", "fields", "message"),
+    [
+        ("tokenizer.json", {"decoder": {"type": "Fuse"}}, "decoder .*Fuse"),
+        ("tokenizer.json", {"model": {"type": "Unknown"}}, "tokenizer.json"),
+        ("tokenizer_config.json", {"chat_template": "{% if"}, "chat_template"),
+        ("tokenizer_config.json", {"eos_token": "<end>"}, "eos_token '<end>'"),
+    ],
+)
+def test_invalid_tokenizer_file_is_named(tmp_path, filename, fields, message):
+    spec = write_tokenizer(tmp_path)
+    update_json(tmp_path / filename, **fields)
+    with pytest.raises(UserError, match=message):
+        load_tokenizer(spec)
+
+
+def test_fingerprint_depends_on_the_vocabulary_and_not_on_location(tmp_path_factory):
+    def get_fingerprint(vocab_size):
+        definition = build_synthetic_vocabulary(vocab_size)
+        spec = write_tokenizer(tmp_path_factory.mktemp("model"), definition)
+        return load_tokenizer(spec).fingerprint
+
+    assert get_fingerprint(290) == get_fingerprint(290) != get_fingerprint(291)

@@ -1,0 +1,76 @@
+"""Comparison with outputs of Hugging Face transformers, recorded by `generate_fixtures.py`."""
+
+import json
+import os
+import socket
+
+import huggingface_hub
+import numpy as np
+import pytest
+
+from splitserve.errors import UserError
+from splitserve.model.files import ModelFiles
+from splitserve.model.loader import load_model
+from splitserve.model.reference import Reference
+from splitserve.model.tokenizer import load_tokenizer
+from tests.model import checkpoints
+from tests.model.pipeline import Pipeline
+
+# The largest difference, relative to the logits' standard deviation. The KV cache is float16.
+TOLERANCE = 0.01
+CHATS = [
+    json.loads(line)
+    for line in (checkpoints.FIXTURE_DIRECTORY / "chats.jsonl").read_text().splitlines()
+]
+
+
+@pytest.fixture(scope="module")
+def real_model():
+    try:
+        ModelFiles(checkpoints.REAL_MODEL).require_file("model.safetensors")
+    except UserError as error:
+        if os.environ.get("CI"):
+            raise
+        pytest.skip(str(error))
+    return checkpoints.REAL_MODEL
+
+
+def assert_logits_match(name, logits):
+    with np.load(checkpoints.FIXTURE_DIRECTORY / "logits.npz") as fixtures:
+        expected = fixtures[name]
+    stride = logits.shape[1] // expected.shape[1]
+    error = np.abs(logits[:, ::stride] - expected).max()
+    print(f"{name}: error {error:.2g}, {error / expected.std():.2%} of the standard deviation")
+    assert error < TOLERANCE * expected.std()
+
+
+@pytest.mark.parametrize("name", checkpoints.VARIANTS)
+def test_logits_of_each_architecture(name, tmp_path):
+    model = load_model(checkpoints.write_checkpoint(tmp_path, **checkpoints.VARIANTS[name]))
+    logits = Pipeline(model, [1]).compute_logits(checkpoints.PROMPT, checkpoints.LOGIT_POSITIONS)
+    assert_logits_match(name, logits)
+
+
+def test_logits_of_real_model(real_model):
+    pipeline = Pipeline(load_model(real_model), [5, 10, 15, 20, 25])
+    logits = pipeline.compute_logits(CHATS[-1]["prompt"], checkpoints.LOGIT_POSITIONS)
+    assert_logits_match("real", logits)
+
+
+def test_chat_prompts_of_real_model(real_model):
+    tokenizer = load_tokenizer(real_model)
+    for chat in CHATS:
+        assert tokenizer.encode_chat(chat["request"]["messages"]) == chat["prompt"]
+
+
+def test_greedy_completions_of_real_model(real_model):
+    reference = Reference(real_model, thread_count=2)
+    for chat in CHATS:
+        assert reference.complete_request(chat["request"]) == chat["completion"]
+
+
+def test_warm_start_of_hub_model_uses_no_network(real_model, monkeypatch):
+    load_tokenizer(real_model)
+    huggingface_hub.close_session()  # A pooled connection would bypass the check.
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_: pytest.fail("opened a connection"))
+    assert load_model(real_model).name == load_tokenizer(real_model).name == real_model
