@@ -2,7 +2,7 @@
 
 A frame is a 36-byte little-endian header followed by a MessagePack body:
 
-    offset  0  magic "SS"         offset 12  sender incarnation (u64)
+    offset  0  magic              offset 12  sender incarnation (u64)
             2  version (u8)              20  request id (u32), 0 for a one-way message
             3  kind (u8)                 24  XXH3-64 of the body
             4  body length (u32)         32  low 32 bits of the XXH3-64 of bytes 0 to 31
@@ -19,7 +19,7 @@ from typing import Any
 import msgspec
 from xxhash import xxh3_64_intdigest
 
-MAGIC = b"SS"
+MAGIC = b"\xf5S"  # 0xF5 is invalid in UTF-8, so no text protocol starts with it.
 PROTOCOL_VERSION = 1
 MAX_BODY_SIZE = 64 * 2**20
 
