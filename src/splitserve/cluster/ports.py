@@ -1,5 +1,6 @@
 """Port reservations that are safe against concurrent launchers and outlast a node's restart."""
 
+import itertools
 import random
 import socket
 
@@ -20,7 +21,7 @@ class PortReservations:
         self.sockets: dict[int, socket.socket] = {}
         # Consecutive ports make an overlap with a stopped cluster less likely than random ones.
         offset = random.SystemRandom().randrange(len(_PORT_RANGE))
-        self._candidates = iter([*_PORT_RANGE[offset:], *_PORT_RANGE[:offset]])
+        self._candidates = itertools.chain(_PORT_RANGE[offset:], _PORT_RANGE[:offset])
 
     def reserve_free_port(self) -> int:
         for port in self._candidates:
