@@ -13,8 +13,10 @@ from splitserve.tensor.layout import WeightType
 
 GRAPH_VERSION = 1
 
+_OPERAND_FIELDS = {"source", "query", "key", "value", "gate", "up", "left", "right", "logits"}
 
-class Weight(msgspec.Struct, frozen=True, array_like=True):
+
+class Weight(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """A region of a buffer, in the format of `layout.pack_weight`. A vector has one column."""
 
     buffer: str
@@ -24,8 +26,11 @@ class Weight(msgspec.Struct, frozen=True, array_like=True):
     column_count: int = 1
 
 
-class _Op(msgspec.Struct, frozen=True, array_like=True, tag=True, forbid_unknown_fields=True):
-    pass
+class _Op(msgspec.Struct, array_like=True, tag=True, forbid_unknown_fields=True):
+    @property
+    def operands(self) -> list[int]:
+        """The indices of the values that the op reads, in field order."""
+        return [getattr(self, name) for name in self.__struct_fields__ if name in _OPERAND_FIELDS]
 
 
 class Input(_Op):

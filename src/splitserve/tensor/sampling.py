@@ -1,10 +1,16 @@
 """Sampling parameters, and their encoding as a graph input."""
 
+import math
 import struct
+from collections.abc import Sequence
 
 import msgspec
 
+from splitserve.tensor.device import DeviceError
+
 _RECORD = struct.Struct("<ffIQ")
+_GREEDY_RECORD = b"\0"
+RECORD_BYTES = _RECORD.size
 
 
 class SamplingParams(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -18,5 +24,20 @@ class SamplingParams(msgspec.Struct, frozen=True, omit_defaults=True):
     def encode(self) -> bytes:
         """Return a non-empty record. It crosses every link with its row, so it is short."""
         if self.temperature == 0:
-            return b"\0"
+            return _GREEDY_RECORD
         return _RECORD.pack(self.temperature, self.top_p, self.top_k, self.seed % 2**64)
+
+
+def join_records(records: Sequence[bytes]) -> bytes:
+    """Validate encoded parameters, and return them as an array of `RECORD_BYTES` per record."""
+    expanded = [bytes(RECORD_BYTES) if record == _GREEDY_RECORD else record for record in records]
+    for index, record in enumerate(expanded):
+        if len(record) != RECORD_BYTES:
+            raise DeviceError(f"sampling[{index}] has {len(record)} bytes, expected {RECORD_BYTES}")
+        temperature, top_p, _, _ = _RECORD.unpack(record)
+        if not (0 <= temperature < math.inf and 0 <= top_p <= 1):
+            raise DeviceError(
+                f"sampling[{index}] has temperature {temperature} and top_p {top_p}, expected a "
+                "finite, non-negative temperature and a top_p of 0 to 1"
+            )
+    return b"".join(expanded)

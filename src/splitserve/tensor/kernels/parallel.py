@@ -1,0 +1,155 @@
+"""A parallel loop on native threads, which never take the GIL.
+
+Threads claim tasks one at a time, and the caller claims them too. It therefore waits only for
+tasks that have started, never for a thread that is asleep or that has no CPU. The counters only
+grow, so a thread that was suspended for many loops cannot claim a task of a finished loop.
+"""
+
+from llvmlite import ir
+from numba.core.types import boolean, int64, void
+
+from splitserve.tensor.kernels.compiler import IS_X86, Builder, Value, emit_call, intrinsic, kernel
+from splitserve.tensor.kernels.pointers import I32, I64, view_int64
+
+# Byte offsets in a pool's state. Fields with different writers are in different cache lines.
+THREAD_COUNT = 0
+IS_STOPPED = 8
+_CLAIMED_COUNT = 64
+_SUBMITTED_COUNT = 72
+_FIRST_TASK = 80  # The value of the counters at the start of the current loop.
+_FUNCTION = 88
+_ARGUMENT = 96
+_IS_ACTIVE = 104  # Whether another loop is likely to start within microseconds.
+_FINISHED_COUNT = 128
+_SLEEPER_COUNT = 192
+SEMAPHORE = 256
+STATE_BYTES = 512
+
+# A waiting thread first spins, then yields its CPU, then sleeps.
+_SPIN_ATTEMPTS = 500
+_YIELD_ATTEMPTS = _SPIN_ATTEMPTS + 1000
+_SLEEP_US = 20
+
+
+@intrinsic(int64, int64)
+def _load_atomic(builder: Builder, address: Value) -> Value:
+    return builder.load_atomic(builder.inttoptr(address, I64.as_pointer()), "acquire", 8)
+
+
+@intrinsic(void, int64, int64)
+def _add_atomic(builder: Builder, address: Value, amount: Value) -> None:
+    builder.atomic_rmw("add", builder.inttoptr(address, I64.as_pointer()), amount, "seq_cst")
+
+
+@intrinsic(boolean, int64, int64, int64)
+def _compare_and_swap(builder: Builder, address: Value, expected: Value, value: Value) -> Value:
+    pointer = builder.inttoptr(address, I64.as_pointer())
+    return builder.extract_value(builder.cmpxchg(pointer, expected, value, "seq_cst"), 1)
+
+
+@intrinsic(void, int64, int64, int64)
+def _call_function(builder: Builder, function: Value, argument: Value, index: Value) -> None:
+    pointer = builder.inttoptr(function, ir.FunctionType(I64, [I64, I64]).as_pointer())
+    builder.call(pointer, [argument, index])
+
+
+@intrinsic(void)
+def _pause_cpu(builder: Builder) -> None:
+    if IS_X86:
+        emit_call(builder, "llvm.x86.sse2.pause", ir.VoidType())
+
+
+@intrinsic(void)
+def _yield_cpu(builder: Builder) -> None:
+    emit_call(builder, "sched_yield", I32)
+
+
+@intrinsic(void)
+def _sleep_briefly(builder: Builder) -> None:
+    emit_call(builder, "usleep", I32, I32(_SLEEP_US))
+
+
+@intrinsic(void, int64)
+def _wait_semaphore(builder: Builder, address: Value) -> None:
+    emit_call(builder, "sem_wait", I32, address)
+
+
+@intrinsic(void, int64)
+def _post_semaphore(builder: Builder, address: Value) -> None:
+    emit_call(builder, "sem_post", I32, address)
+
+
+@kernel
+def _back_off(attempt: int) -> None:
+    if attempt < _SPIN_ATTEMPTS:
+        _pause_cpu()
+    elif attempt < _YIELD_ATTEMPTS:
+        _yield_cpu()
+    else:
+        _sleep_briefly()
+
+
+@kernel
+def _run_unclaimed_tasks(pool: int) -> int:
+    """Run tasks until all are claimed, and return how many this thread ran."""
+    finished_count = 0
+    task = _load_atomic(pool + _CLAIMED_COUNT)
+    while task < _load_atomic(pool + _SUBMITTED_COUNT):
+        if _compare_and_swap(pool + _CLAIMED_COUNT, task, task + 1):
+            # The loop cannot end before this task is reported, so its fields are stable.
+            index = task - _load_atomic(pool + _FIRST_TASK)
+            _call_function(_load_atomic(pool + _FUNCTION), _load_atomic(pool + _ARGUMENT), index)
+            finished_count += 1
+        task = _load_atomic(pool + _CLAIMED_COUNT)
+    if finished_count:
+        _add_atomic(pool + _FINISHED_COUNT, finished_count)
+    return finished_count
+
+
+@kernel
+def run_parallel(pool: int, function: int, argument: int, task_count: int) -> None:
+    """Call the C function `function(argument, index)` for each index in `range(task_count)`."""
+    thread_count = _load_atomic(pool + THREAD_COUNT)
+    if min(thread_count, task_count) <= 1:
+        for index in range(task_count):
+            _call_function(function, argument, index)
+        return
+
+    first_task = _load_atomic(pool + _SUBMITTED_COUNT)
+    view_int64(pool + _IS_ACTIVE)[0] = 1
+    view_int64(pool + _FIRST_TASK)[0] = first_task
+    view_int64(pool + _FUNCTION)[0] = function
+    view_int64(pool + _ARGUMENT)[0] = argument
+    _add_atomic(pool + _SUBMITTED_COUNT, task_count)
+
+    # A thread that falls asleep just now misses this loop, which costs only its share of the work.
+    surplus_count = max(0, thread_count - task_count)
+    for _ in range(_load_atomic(pool + _SLEEPER_COUNT) - surplus_count):
+        _add_atomic(pool + _SLEEPER_COUNT, -1)
+        _post_semaphore(pool + SEMAPHORE)
+
+    _run_unclaimed_tasks(pool)
+    attempt = 0
+    while _load_atomic(pool + _FINISHED_COUNT) < first_task + task_count:
+        attempt += 1
+        _back_off(attempt)
+
+
+@kernel
+def park_threads(pool: int) -> None:
+    """Let the threads sleep at once instead of polling for another loop."""
+    view_int64(pool + _IS_ACTIVE)[0] = 0
+
+
+def run_thread(pool: int) -> int:
+    """Entry point: the start routine of a pool thread."""
+    attempt = 0
+    while not _load_atomic(pool + IS_STOPPED):
+        attempt = 0 if _run_unclaimed_tasks(pool) else attempt + 1
+        if attempt < _YIELD_ATTEMPTS and _load_atomic(pool + _IS_ACTIVE):
+            _back_off(attempt)
+        else:
+            _add_atomic(pool + _SLEEPER_COUNT, 1)
+            _wait_semaphore(pool + SEMAPHORE)
+            attempt = 0
+    return 0

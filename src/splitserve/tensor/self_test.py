@@ -1,0 +1,87 @@
+"""A fixed computation that covers every op, to detect a device that produces different bits."""
+
+import math
+
+import blake3
+import numpy as np
+
+from splitserve.tensor import graph as ops
+from splitserve.tensor.device import Batch, Device, KvLayout
+from splitserve.tensor.graph import Graph, Weight, compute_rope_frequencies, encode_graph
+from splitserve.tensor.layout import STORAGE_DTYPES, WeightType, pack_weight
+from splitserve.tensor.sampling import SamplingParams
+
+# A kernel change that alters this digest also alters tokens, so old and new workers cannot mix.
+EXPECTED_DIGEST = "318f0042044881a9232dcf759c89749be0665965f541aff63e6750b2e0321b1d"
+MEMORY_BYTES = 2**20
+
+_LAYOUT = KvLayout(block_count=9, block_size=64, layer_count=1, head_count=1, head_size=6)
+_WIDTH, _VOCABULARY_SIZE, _ROW_COUNT = 21, 83, 563
+_SAMPLING = (
+    SamplingParams(temperature=0),
+    *(SamplingParams(temperature=1.5, seed=2**63 + seed) for seed in range(4)),
+    *(SamplingParams(temperature=4, top_k=9, seed=seed) for seed in range(4)),
+    *(SamplingParams(temperature=3, top_p=0.8, seed=seed) for seed in range(5)),
+)
+
+
+def compute_digest(device: Device) -> str:
+    """Run the test on an empty `device`, and hash its hidden states, token ids and KV."""
+    device.set_kv_pool(_LAYOUT)
+    positions = np.arange(_ROW_COUNT, dtype=np.int32)
+    batch = Batch(
+        inputs=(positions * positions % _VOCABULARY_SIZE).tobytes(),
+        positions=positions,
+        table_indices=np.zeros(_ROW_COUNT, np.int32),
+        block_tables=np.arange(_LAYOUT.block_count, dtype=np.int32)[None, ::-1],
+        write_mask=np.ones(_ROW_COUNT, np.bool_),
+        output_rows=positions[-len(_SAMPLING) :],
+        sampling=[parameters.encode() for parameters in _SAMPLING],
+    )
+    graph = _build_layer(device)
+    hasher = blake3.blake3(device.run_graph(device.register_graph(encode_graph(graph)), batch))
+
+    head = _create_weight(device, WeightType.BF16, _VOCABULARY_SIZE, _WIDTH)
+    selected = graph.add_op(ops.SelectRows(len(graph.ops) - 1))
+    graph.add_op(ops.Sample(graph.add_op(ops.Matmul(selected, head))))
+    hasher.update(device.run_graph(device.register_graph(encode_graph(graph)), batch))
+    hasher.update(device.read_kv(np.array([[1, 0, _LAYOUT.block_size]], np.int32)))
+    return hasher.hexdigest()
+
+
+def _build_layer(device: Device) -> Graph:
+    graph = Graph()
+    table = _create_weight(device, WeightType.F16, _VOCABULARY_SIZE, _WIDTH)
+    embedded = graph.add_op(ops.Embedding(table))
+    gains = _create_weight(device, WeightType.BF16, _WIDTH)
+    normalized = graph.add_op(ops.RmsNorm(embedded, gains, 1e-5))
+
+    def add_matmul(source: int, weight_type: WeightType, *shape: int) -> int:
+        weight = _create_weight(device, weight_type, *shape)
+        bias = _create_weight(device, weight_type, shape[0])
+        return graph.add_op(ops.Matmul(source, weight, bias))
+
+    head_size = _LAYOUT.head_size
+    frequencies = compute_rope_frequencies(head_size, 10000)
+    query = add_matmul(normalized, WeightType.F32, 3 * head_size, _WIDTH)
+    key = add_matmul(normalized, WeightType.F16, head_size, _WIDTH)
+    value = add_matmul(normalized, WeightType.BF16, head_size, _WIDTH)
+    query, key = (graph.add_op(ops.Rope(source, frequencies)) for source in (query, key))
+    attended = graph.add_op(ops.Attention(query, key, value, layer=0))
+    gate = add_matmul(attended, WeightType.F32, _WIDTH, 3 * head_size)
+    graph.add_op(ops.Add(embedded, graph.add_op(ops.SwiGlu(gate, normalized))))
+    return graph
+
+
+def _create_weight(device: Device, weight_type: WeightType, *shape: int) -> Weight:
+    """Upload multiples of 1/128, which are exact in every type. They come from a hash function
+    because NumPy's generators may change between versions.
+    """
+    handle = f"weight{len(device.list_buffers())}"
+    integers = np.frombuffer(blake3.blake3(handle.encode()).digest(math.prod(shape)), np.int8)
+    values = integers.reshape(shape).astype(np.float32) / np.float32(128)
+    stored = values.view(np.uint32) >> 16 if weight_type is WeightType.BF16 else values
+    data = pack_weight(stored.astype(STORAGE_DTYPES[weight_type]), weight_type)
+    device.allocate_buffer(handle, len(data))
+    device.write_buffer(handle, 0, data)
+    return Weight(handle, 0, weight_type, *shape)
