@@ -5,7 +5,18 @@ import sys
 
 import typer
 
-from splitserve.cli import cluster, coordinator, credentials, demo, log, reference
+from splitserve.cli import (
+    chat,
+    cluster,
+    coordinator,
+    credentials,
+    demo,
+    gateway,
+    log,
+    reference,
+    status,
+    workers,
+)
 from splitserve.errors import UserError
 
 app = typer.Typer(
@@ -15,10 +26,14 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
 )
 app.command("coordinator")(coordinator.run_coordinator)
+app.command("gateway")(gateway.run_gateway)
 app.command("log")(log.run_log)
+app.command("status")(status.show_status)
+app.command("chat")(chat.run_chat)
 app.command("reference")(reference.run_reference)
 app.command("demo")(demo.run_demo)
 app.add_typer(cluster.app, name="cluster")
+app.add_typer(workers.app, name="workers")
 app.add_typer(credentials.app, name="credentials")
 
 

@@ -1,0 +1,104 @@
+"""Prometheus metrics. Where vLLM has the same metric, the name after the prefix is vLLM's."""
+
+import time
+from collections.abc import Iterator
+
+from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from splitserve.gateway.coordinators import CoordinatorPool
+from splitserve.gateway.requests import get_prompt_ids
+from splitserve.rpc.session_messages import SessionRequest
+
+PREFIX = "splitserve:"
+STALL_THRESHOLD_S = 0.1
+
+_STALL_BUCKETS = (0.15, 0.2, 0.3, 0.5, 1, 2, 5, 10, 30, 60)
+_TOKEN_BUCKETS = (0.01, 0.025, 0.04, 0.05, 0.075, 0.1, *_STALL_BUCKETS)
+_REQUEST_BUCKETS = (0.05, 0.1, *_STALL_BUCKETS, 120, 300, 600)
+
+
+class Metrics(Collector):
+    """This gateway's traffic, and the counters and gauges of the active coordinator."""
+
+    def __init__(self, pool: CoordinatorPool) -> None:
+        self._pool = pool
+        self._local_names: set[str] = set()
+        self.registry = CollectorRegistry()
+        self.prompt_tokens = self._add_counter("prompt_tokens", "Prompt tokens of new sessions.")
+        self.generation_tokens = self._add_counter("generation_tokens", "Generated tokens.")
+        self.request_success = self._add_counter(
+            "request_success", "Sessions that were generated to their end.", "finished_reason"
+        )
+        self.first_token_latency = self._add_histogram(
+            "time_to_first_token_seconds", "Time from request to first token.", _REQUEST_BUCKETS
+        )
+        self.request_latency = self._add_histogram(
+            "e2e_request_latency_seconds", "Time from request to last token.", _REQUEST_BUCKETS
+        )
+        self.token_latency = self._add_histogram(
+            "inter_token_latency_seconds", "Gaps between a session's tokens.", _TOKEN_BUCKETS
+        )
+        self.stalls = self._add_histogram(
+            "stall_seconds", f"Gaps between tokens above {STALL_THRESHOLD_S} s.", _STALL_BUCKETS
+        )
+        ProcessCollector(registry=self.registry)
+        self.registry.register(self)
+
+    def collect(self) -> Iterator[Metric]:
+        announcement = None if self._pool.get_outage() else self._pool.last_active
+        status = announcement.status if announcement else None
+        states = GaugeMetricFamily(PREFIX + "state", "1 for the current state.", labels=["state"])
+        for state in ("healthy", "degraded", "unavailable"):
+            states.add_metric([state], state == (status.state if status else "unavailable"))
+        yield states
+        if status is None:
+            return
+        for key, count in status.counters.items():
+            yield CounterMetricFamily(self._get_name(key), "Cluster-wide, in this term.", count)
+        for key, value in status.gauges.items():
+            yield GaugeMetricFamily(self._get_name(key), "Cluster-wide.", value)
+
+    def _get_name(self, key: str) -> str:
+        return f"{PREFIX}cluster_{key}" if key in self._local_names else PREFIX + key
+
+    def _add_counter(self, name: str, description: str, *labels: str) -> Counter:
+        self._local_names.add(name)
+        return Counter(PREFIX + name, description, labels, registry=self.registry)
+
+    def _add_histogram(self, name: str, description: str, buckets: tuple[float, ...]) -> Histogram:
+        self._local_names.add(name)
+        return Histogram(PREFIX + name, description, registry=self.registry, buckets=buckets)
+
+
+class RequestMetrics:
+    """Measures one HTTP request. Tokens that it only replays from the log are not counted."""
+
+    def __init__(self, metrics: Metrics) -> None:
+        self._metrics = metrics
+        self._start_time = time.monotonic()
+        self._is_new_session = False
+        self._last_token_time: float | None = None
+
+    def record_start(self, request: SessionRequest) -> None:
+        self._is_new_session = True
+        self._metrics.prompt_tokens.inc(len(get_prompt_ids(request)))
+
+    def record_tokens(self, token_count: int) -> None:
+        now = time.monotonic()
+        self._metrics.generation_tokens.inc(token_count)
+        if self._last_token_time is not None:
+            gap_s = now - self._last_token_time
+            self._metrics.token_latency.observe(gap_s)
+            if gap_s > STALL_THRESHOLD_S:
+                self._metrics.stalls.observe(gap_s)
+        elif self._is_new_session:
+            self._metrics.first_token_latency.observe(now - self._start_time)
+        self._last_token_time = now
+
+    def record_finish(self, finish_reason: str) -> None:
+        if self._last_token_time is not None:
+            self._metrics.request_success.labels(finish_reason).inc()
+            if self._is_new_session:
+                self._metrics.request_latency.observe(self._last_token_time - self._start_time)

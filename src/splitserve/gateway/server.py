@@ -1,0 +1,151 @@
+"""Assembles the gateway and serves it with uvicorn."""
+
+import asyncio
+import contextlib
+import logging
+import re
+import socket
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import uvicorn
+from fastapi import FastAPI, Request, Response
+from starlette.exceptions import HTTPException
+
+from splitserve.errors import UserError
+from splitserve.gateway.cluster_routes import ClusterRoutes
+from splitserve.gateway.coordinators import CoordinatorPool
+from splitserve.gateway.errors import ApiError
+from splitserve.gateway.metrics import Metrics
+from splitserve.gateway.middleware import AccessMiddleware, RequestScopeMiddleware
+from splitserve.gateway.session_routes import SessionRoutes
+from splitserve.model.tokenizer import Tokenizer
+from splitserve.rpc.address import format_address, is_loopback, parse_address
+from splitserve.rpc.tls import Credentials, require_credentials
+
+logger = logging.getLogger(__name__)
+
+# Longer than the idle timeout of common clients, so that they never reuse a closing connection.
+IDLE_CONNECTION_TIMEOUT_S = 120
+
+_KEY = re.compile("[!-~]+")
+
+
+@dataclass(frozen=True, kw_only=True)
+class GatewaySettings:
+    host: str
+    port: int
+    coordinators: Sequence[str]
+    max_body_size: int
+    credentials: Credentials | None = None
+    api_keys: Sequence[str] = field(default=(), repr=False)
+    admin_key: str | None = field(default=None, repr=False)
+    ssl_cert_file: Path | None = None
+    ssl_key_file: Path | None = None
+
+    def __post_init__(self) -> None:
+        if not self.coordinators:
+            raise UserError("--coordinator must have at least one HOST:PORT")
+        for address in self.coordinators:
+            require_credentials(parse_address(address)[0], self.credentials)
+        if not self.api_keys and not is_loopback(self.host):
+            raise UserError(
+                f"host {self.host!r} is not a loopback address, so --api-key is required"
+            )
+        if any(
+            key is not None and not _KEY.fullmatch(key) for key in (*self.api_keys, self.admin_key)
+        ):
+            raise UserError("--api-key and --admin-key must be non-empty ASCII without spaces")
+        if (self.ssl_cert_file is None) != (self.ssl_key_file is None):
+            raise UserError("--ssl-cert-file and --ssl-key-file must be given together")
+
+
+class _HttpServer(uvicorn.Server):
+    @contextlib.contextmanager
+    def capture_signals(self) -> Iterator[None]:
+        yield  # The owner of the event loop handles signals, by cancelling `Gateway.run`.
+
+
+class Gateway:
+    """Binds its port on creation, so that `url` is known before `run`."""
+
+    def __init__(self, settings: GatewaySettings, tokenizer: Tokenizer) -> None:
+        self._settings = settings
+        self._pool = CoordinatorPool(tokenizer.fingerprint)
+        config = uvicorn.Config(
+            _create_app(settings, self._pool, tokenizer),
+            http="httptools",
+            ws="none",
+            lifespan="off",
+            log_config=None,
+            access_log=False,
+            proxy_headers=False,
+            server_header=False,
+            timeout_keep_alive=IDLE_CONNECTION_TIMEOUT_S,
+            ssl_certfile=settings.ssl_cert_file,
+            ssl_keyfile=settings.ssl_key_file,
+        )
+        try:
+            config.load()
+        except OSError as error:
+            raise UserError(
+                f"cannot load --ssl-cert-file {settings.ssl_cert_file} "
+                f"with --ssl-key-file {settings.ssl_key_file}: {error}"
+            ) from None
+        self._server = _HttpServer(config)
+        self._socket = _create_listener(settings.host, settings.port)
+        address = format_address(settings.host, self._socket.getsockname()[1])
+        self.url = f"{'https' if config.is_ssl else 'http'}://{address}"
+        if not config.is_ssl and not is_loopback(settings.host):
+            logger.warning("without --ssl-cert-file, API keys and prompts are sent unencrypted")
+
+    async def run(self) -> None:
+        """Serve until cancelled. Open streams are then aborted, and resume on another gateway."""
+        logger.info("serving at %s", self.url)
+        settings = self._settings
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._pool.run(settings.coordinators, settings.credentials))
+                tasks.create_task(self._server.serve([self._socket]))
+        finally:
+            for listener in self._server.servers if self._server.started else []:
+                listener.close()
+            self._socket.close()
+            for connection in list(self._server.server_state.connections):
+                connection.transport.abort()
+            await asyncio.gather(*self._server.server_state.tasks)
+
+
+def _create_listener(host: str, port: int) -> socket.socket:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    try:
+        return socket.create_server((host, port), family=family)
+    except OSError as error:
+        raise UserError(f"cannot listen on {format_address(host, port)}: {error}") from None
+
+
+def _create_app(settings: GatewaySettings, pool: CoordinatorPool, tokenizer: Tokenizer) -> FastAPI:
+    app = FastAPI(
+        openapi_url=None,
+        exception_handlers={ApiError: _handle_api_error, HTTPException: _handle_routing_error},
+    )
+    metrics = Metrics(pool)
+    SessionRoutes(pool, tokenizer, metrics).add_routes(app.router)
+    ClusterRoutes(pool, tokenizer, metrics).add_routes(app.router)
+    # The middleware added last runs first.
+    app.add_middleware(RequestScopeMiddleware, settings.max_body_size)
+    app.add_middleware(AccessMiddleware, settings.api_keys, settings.admin_key)
+    return app
+
+
+async def _handle_api_error(request: Request, error: ApiError) -> Response:
+    return error.build_response()
+
+
+async def _handle_routing_error(request: Request, error: HTTPException) -> Response:
+    code = "method_not_allowed" if error.status_code == 405 else "route_not_found"
+    message = f"{request.method} {request.scope['path'][:200]} is not a route"
+    response = ApiError(error.status_code, code, message).build_response()
+    response.headers.update(error.headers or {})
+    return response

@@ -1,0 +1,166 @@
+"""A gateway's copy of one session's committed tokens, kept current across failovers."""
+
+import asyncio
+
+from splitserve.gateway.coordinators import Command, CoordinatorPool, Exchange, Reply
+from splitserve.gateway.errors import ApiError
+from splitserve.gateway.metrics import RequestMetrics
+from splitserve.rpc.session_messages import (
+    FinishSession,
+    GetSession,
+    OpenSession,
+    Refused,
+    SessionRequest,
+    SessionSnapshot,
+    SessionUpdate,
+)
+
+RESUBSCRIBE_DELAY_S = 0.25
+
+
+class Subscription(Exchange):
+    """Applies updates to `snapshot` in place.
+
+    There is no queue: a reader keeps its own position in `snapshot.token_ids`, so a slow one costs
+    no more memory than a fast one and never delays the connection to the coordinator.
+    """
+
+    def __init__(
+        self,
+        pool: CoordinatorPool,
+        metrics: RequestMetrics,
+        session_id: str,
+        tenant: str,
+        request: SessionRequest | None = None,
+    ) -> None:
+        """With `request`, create the session unless it exists."""
+        self._pool = pool
+        self._metrics = metrics
+        self._session_id = session_id
+        self._tenant = tenant
+        self._request = request
+        self._snapshot: SessionSnapshot | None = None
+        self._error: ApiError | None = None
+        self._changed = asyncio.Event()
+        self._wake_timer: asyncio.TimerHandle | None = None
+        self._retry_timer: asyncio.TimerHandle | None = None
+        pool.send_exchange(self)
+
+    async def wait_for_snapshot(self) -> SessionSnapshot:
+        while self._snapshot is None:
+            await self.wait_for_change()
+        return self._snapshot
+
+    async def wait_for_change(self, timeout_s: float | None = None) -> None:
+        """Return after a change or at most `timeout_s`; raise `ApiError` after a failure."""
+        # An earlier call's timer is reused, because a timer per token costs more than an early
+        # return per second. The deadlines of successive calls must not decrease.
+        if timeout_s is not None and self._wake_timer is None:
+            self._wake_timer = asyncio.get_running_loop().call_later(timeout_s, self._wake_reader)
+        if self._error is not None:
+            raise self._error
+        await self._changed.wait()
+        self._changed.clear()
+
+    def finish_session(self, finish_reason: str) -> None:
+        """Record that the reader reached the end, and report a stop string to the coordinator."""
+        self._metrics.record_finish(finish_reason)
+        if self._snapshot is not None and self._snapshot.finish_reason is None:
+            Command(
+                self._pool,
+                lambda channel: FinishSession(channel, self._session_id, self._tenant, "stop"),
+            )
+        self.close()
+
+    def close(self, *, unsubscribe: bool = True) -> None:
+        self._pool.close_exchange(self, unsubscribe=unsubscribe)
+        self._cancel_retry()
+
+    # Exchange
+
+    def build_message(self, channel: int) -> OpenSession | GetSession:
+        self._cancel_retry()
+        # Once the session has existed, `OpenSession` could recreate it after a deletion.
+        if self._request is not None and self._snapshot is None:
+            return OpenSession(channel, self._request)
+        return GetSession(channel, self._session_id, self._tenant, subscribe=True)
+
+    def handle_reply(self, reply: Reply) -> None:
+        if isinstance(reply, Refused):
+            self._handle_refusal(ApiError.from_refusal(reply))
+        elif self._snapshot is None:
+            if isinstance(reply, SessionSnapshot):
+                self._handle_first_snapshot(reply)
+        elif isinstance(reply, SessionUpdate):
+            self._merge_reply(self._snapshot, reply, reply.position - len(reply.token_ids))
+        elif isinstance(reply, SessionSnapshot):
+            if reply.request == self._snapshot.request:
+                self._merge_reply(self._snapshot, reply, 0)
+            else:
+                message = f"session {self._session_id} was deleted, and its id was reused"
+                self._fail_reader(ApiError(404, "session_not_found", message))
+        self._changed.set()
+
+    def handle_outage(self, error: ApiError, *, is_expired: bool) -> None:
+        if self._snapshot is None:
+            if is_expired:
+                self._fail_reader(error)
+        elif self._snapshot.pause_reason != error.code:
+            self._snapshot.pause_reason = error.code
+            self._changed.set()
+
+    def _handle_first_snapshot(self, snapshot: SessionSnapshot) -> None:
+        self._snapshot = snapshot
+        if snapshot.finish_reason is not None:
+            self.close(unsubscribe=False)
+        elif self._request is not None and not snapshot.token_ids:
+            self._metrics.record_start(snapshot.request)
+
+    def _handle_refusal(self, error: ApiError) -> None:
+        if self._snapshot is not None and error.is_retryable:
+            self._snapshot.pause_reason = error.code  # An open stream outlives any outage.
+            self._schedule_retry()
+        else:
+            self.close(unsubscribe=False)
+            self._fail_reader(error)
+
+    def _merge_reply(
+        self, snapshot: SessionSnapshot, reply: SessionSnapshot | SessionUpdate, start: int
+    ) -> None:
+        """Append the part of `reply.token_ids` that is new. They follow position `start`."""
+        known_ids, new_ids = snapshot.token_ids, reply.token_ids
+        if not 0 <= start <= len(known_ids):
+            self._schedule_retry()  # An update is missing; a new snapshot has its tokens.
+            return
+        if overlap := known_ids[start : start + len(new_ids)]:
+            if overlap != new_ids[: len(overlap)]:
+                message = f"the coordinator changed a committed token after position {start}"
+                self._fail_reader(ApiError(502, "token_mismatch", message))
+                return
+            new_ids = new_ids[len(overlap) :]
+        if new_ids:
+            known_ids += new_ids
+            self._metrics.record_tokens(len(new_ids))
+        snapshot.pause_reason = reply.pause_reason
+        if reply.finish_reason is not None:
+            snapshot.finish_reason = reply.finish_reason
+            self.close(unsubscribe=False)
+
+    def _schedule_retry(self) -> None:
+        if self._retry_timer is None:
+            loop = asyncio.get_running_loop()
+            self._retry_timer = loop.call_later(RESUBSCRIBE_DELAY_S, self._pool.send_exchange, self)
+
+    def _cancel_retry(self) -> None:
+        if self._retry_timer is not None:
+            self._retry_timer.cancel()
+            self._retry_timer = None
+
+    def _fail_reader(self, error: ApiError) -> None:
+        self.close()
+        self._error = error
+        self._changed.set()
+
+    def _wake_reader(self) -> None:
+        self._wake_timer = None
+        self._changed.set()
