@@ -82,6 +82,10 @@ class LogCluster(contextlib.ExitStack):
     def signal_node(self, name, signal_number):
         os.killpg(self.processes[name].pid, signal_number)
 
+    async def pause_node(self, name):
+        self.signal_node(name, signal.SIGSTOP)
+        await wait_until(lambda: self.find_etcd_process(name).status() == psutil.STATUS_STOPPED)
+
     def kill_nodes(self, *names):
         for name in names:
             with contextlib.suppress(ProcessLookupError):
@@ -99,8 +103,8 @@ class LogCluster(contextlib.ExitStack):
     def wipe_directory(self, name):
         shutil.rmtree(self.directory / name)
 
-    def back_up_directory(self, name):
-        self.signal_node(name, signal.SIGSTOP)
+    async def back_up_directory(self, name):
+        await self.pause_node(name)
         shutil.copytree(
             self.directory / name,
             self.directory / f"{name}.backup",

@@ -19,6 +19,7 @@ from splitserve.tokenlog.entries import (
 from splitserve.tokenlog.etcd import EtcdError
 from splitserve.tokenlog.etcd_messages import RangeResponse, Response, select_prefix
 from splitserve.tokenlog.log import DamagedRecordError, LeadershipLostError
+from splitserve.tokenlog.reader import SnapshotReader
 from tests.tokenlog.harness import (
     Coordinator,
     create_entry,
@@ -67,6 +68,22 @@ async def test_deposed_leader_cannot_commit(client):
             await old.commit_entries(create_entry(1))
         assert old.committed_count == 0
         assert await current.count_keys() == {"leader": 1}
+
+
+async def test_deposed_leader_stops_even_if_its_reads_fail(client, monkeypatch):
+    read_started = asyncio.Event()
+
+    async def fail_read(reader, tags):
+        read_started.set()
+        raise EtcdError("required revision has been compacted")
+
+    monkeypatch.setattr(SnapshotReader, "read_indexes", fail_read)
+    async with run_coordinator(client) as old:
+        old.append_entries(SessionDeleted(1))
+        await read_started.wait()
+        await client.send_request("kv/deleterange", {"key": old.leadership.keys.leader}, Response)
+        with pytest.raises(LeadershipLostError):
+            await asyncio.wait_for(old.task, 10)
 
 
 async def test_lost_responses_and_late_duplicates_have_no_effect(client, monkeypatch):

@@ -136,7 +136,12 @@ class EtcdClient:
         return await asyncio.shield(self._start_status_poll())
 
     async def get_leader_name(self) -> str | None:
-        statuses = [status for status in await self.get_statuses() if status.leader]
+        # A poll that waits for a hung member can span an election.
+        statuses = [
+            status
+            for status in await self.get_statuses()
+            if status.leader and status.raft_term >= self._raft_term
+        ]
         if not statuses:
             return None
         leader_id = max(statuses, key=lambda status: status.raft_term).leader
@@ -160,9 +165,9 @@ class EtcdClient:
         return healthy_count, len(self._urls)
 
     def _track_leader(self, responding_url: str, raft_term: int) -> None:
-        if responding_url != self._preferred_url or raft_term > self._raft_term:
+        if responding_url != self._preferred_url or raft_term != self._raft_term:
             self._preferred_url = responding_url
-            self._raft_term = max(raft_term, self._raft_term)
+            self._raft_term = raft_term
             self._start_status_poll()
 
     def _start_status_poll(self) -> asyncio.Task[list[StatusResponse]]:

@@ -11,7 +11,7 @@ from typing import NoReturn, Protocol, TypeVar
 
 from splitserve.tokenlog.catalog import Catalog
 from splitserve.tokenlog.election import Leadership
-from splitserve.tokenlog.entries import EpochAdvanced, LogEntry, SessionOpened, StoredSession
+from splitserve.tokenlog.entries import EpochAdvanced, LogEntry, StoredSession
 from splitserve.tokenlog.etcd import EtcdClient
 from splitserve.tokenlog.etcd_messages import KeyValue, select_prefix
 from splitserve.tokenlog.keys import BUCKET_COUNT, parse_key_suffix
@@ -68,6 +68,7 @@ class TokenLog:
         self._expiring_tags: Sequence[int] = ()
         self._load_counts: Counter[int] = Counter()
         self._has_work = asyncio.Event()
+        self._needs_lookup = asyncio.Event()
         self._is_recovered = asyncio.Event()
         self._read_semaphore = asyncio.Semaphore(MAX_CONCURRENT_READS)
 
@@ -82,6 +83,7 @@ class TokenLog:
         try:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self._recover_state())
+                group.create_task(self._look_up_queued_tags())
                 while True:
                     await self._commit_batch()
         except ExceptionGroup as errors:
@@ -107,16 +109,18 @@ class TokenLog:
         return list(itertools.chain(*groups))
 
     async def _commit_batch(self) -> None:
-        """Commit one transaction, then wait until the next one is due."""
+        """Commit one transaction, then wait until the next one is due.
+
+        This never waits for a read, which fails until the next commit if etcd has compacted its
+        revision.
+        """
         start_time = time.monotonic()
         batch = self._writer.create_batch()
         self._has_work.clear()
-        has_backlog = False
         if self._is_recovered.is_set():
-            if not self._catalog.is_complete:
-                await self._look_up_tags(self._get_queued_tags())
             self._writer.fill_batch(batch, time.time(), self._is_loaded)
-            has_backlog = bool(self._writer.queue)
+        if batch.needs_lookup:
+            self._needs_lookup.set()
         self._expiring_tags = batch.expired_tags
 
         self._revision = await batch.commit(self._client)
@@ -126,9 +130,9 @@ class TokenLog:
         if batch.expired_tags:
             self._listener.handle_expiry(batch.expired_tags)
 
-        if not has_backlog:
+        if not batch.has_backlog:
             await asyncio.sleep(start_time + MIN_COMMIT_INTERVAL_S - time.monotonic())
-        if not (has_backlog or batch.has_maintenance):
+        if not (batch.has_backlog or batch.has_maintenance):
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(start_time + HEARTBEAT_INTERVAL_S - time.monotonic()):
                     await self._has_work.wait()
@@ -157,32 +161,39 @@ class TokenLog:
             async for item in self._scan_prefix(prefix, SCAN_PAGE_SIZE, keys_only=True):
                 self._catalog.record_stored_chunk(parse_key_suffix(item.key))
 
-    def _get_queued_tags(self) -> set[int]:
-        """Return the tags of existing sessions that the next batch can refer to."""
-        opened_tags: set[int] = set()
-        tags: set[int] = set()
-        for entry in itertools.islice(self._writer.queue, MAX_ENTRY_COUNT):
-            if not isinstance(entry, EpochAdvanced):
-                (opened_tags if isinstance(entry, SessionOpened) else tags).add(entry.tag)
-        return tags - opened_tags
+    async def _look_up_queued_tags(self) -> NoReturn:
+        """Unblock the queue when an entry's session is one that the scan has not reached."""
+        while True:
+            await self._needs_lookup.wait()
+            self._needs_lookup.clear()
+            entries = itertools.islice(self._writer.queue, MAX_ENTRY_COUNT)
+            await self._look_up_tags(
+                {entry.tag for entry in entries if not isinstance(entry, EpochAdvanced)}
+            )
+            self._has_work.set()
 
     async def _look_up_tags(self, tags: set[int]) -> None:
         """Make `tags` known to the catalog, ahead of the scan."""
-
-        async def read_group(group: Sequence[int]) -> None:
-            records = await self._create_reader().read_indexes(group)
-            for tag in group:
-                self._catalog.record_lookup(tag, records.get(tag))
-
         unknown_tags = [tag for tag in tags if not self._catalog.is_known(tag)]
-        await self._read_in_groups(unknown_tags, read_group)
+        await self._read_in_groups(
+            unknown_tags, lambda group: self._read_indexes(self._create_reader(), group)
+        )
+
+    async def _read_indexes(
+        self, reader: SnapshotReader, tags: Sequence[int]
+    ) -> dict[int, IndexRecord]:
+        indexes = await reader.read_indexes(tags)
+        for tag in tags:
+            self._catalog.record_lookup(tag, indexes.get(tag))
+        return indexes
 
     async def _read_sessions(self, tags: Sequence[int]) -> list[StoredSession]:
         tags = [tag for tag in tags if tag not in self._expiring_tags]
         tail = SegmentMap()
         for tag in self._writer.tail.keys() & tags:
             tail[tag].merge_segment(self._writer.tail[tag])  # A copy: commits continue meanwhile.
-        return await self._create_reader().read_sessions(tags, tail)
+        reader = self._create_reader()
+        return await reader.read_sessions(await self._read_indexes(reader, tags), tail)
 
     async def _read_in_groups(
         self, items: Sequence[ItemT], read_group: Callable[[Sequence[ItemT]], Awaitable[ResultT]]

@@ -71,10 +71,9 @@ class SnapshotReader:
         }
 
     async def read_sessions(
-        self, tags: Sequence[int], tail: Mapping[int, Segment]
+        self, indexes: Mapping[int, IndexRecord], tail: Mapping[int, Segment]
     ) -> list[StoredSession]:
         """`tail` has the tokens that were only in batch records at this reader's revision."""
-        indexes = await self.read_indexes(tags)
         results = await self.read_ranges(
             select_prefix(self._keys.get_session_prefix(tag)) for tag in indexes
         )

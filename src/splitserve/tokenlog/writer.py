@@ -51,6 +51,8 @@ class Batch(FencedTransaction):
         leader = msgspec.structs.replace(previous, sequence=previous.sequence + 1)
         super().__init__(keys.leader, previous, leader)
         self.entry_count = 0
+        self.needs_lookup = False  # The next entry has a tag that the catalog does not know yet.
+        self.has_backlog = False
         self.has_maintenance = False
         self.segments = SegmentMap()
         self.opened_tags: list[int] = []
@@ -106,6 +108,7 @@ class LogWriter:
         while self.queue and batch.has_capacity() and self._add_entry(batch, self.queue[0], now):
             self.queue.popleft()
             batch.entry_count += 1
+        batch.has_backlog = bool(self.queue) and not batch.needs_lookup
         entry_operation_count = len(batch.operations)
         self._add_expiry(batch, now, is_loaded)
         self._add_checkpoint(batch, now)
@@ -141,7 +144,8 @@ class LogWriter:
             batch.put_record(self._keys.state, StateRecord(entry.cluster_state))
             return True
         if entry.tag not in self._catalog.sessions:
-            return self._catalog.is_known(entry.tag)  # Entries of a removed session have no effect.
+            batch.needs_lookup = not self._catalog.is_known(entry.tag)
+            return not batch.needs_lookup  # Entries of a removed session have no effect.
         match entry:
             case TokenAppended():
                 self._add_token(batch, entry)

@@ -1,0 +1,88 @@
+"""The record decoders, and compatibility with a log stored by the first release."""
+
+import base64
+import contextlib
+import json
+import struct
+from pathlib import Path
+
+import msgspec
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from splitserve.tokenlog import records
+from splitserve.tokenlog.chunks import pack_chunk, unpack_chunk
+from splitserve.tokenlog.entries import StoredSession
+from splitserve.tokenlog.etcd_messages import Response
+from splitserve.tokenlog.records import DamagedRecordError, Segment, decode_record, encode_record
+from tests.tokenlog.harness import create_entry, run_coordinator
+
+KEY = b"/splitserve/test/key"
+seeded = settings(derandomize=True, deadline=None, database=None, max_examples=200)
+
+integers = st.integers(0, 2**64 - 1)
+token_lists = st.lists(st.integers(0, 2**31 - 1))
+segments = st.builds(Segment, integers, integers, token_lists, st.sampled_from([None, "stop"]))
+valid_records = st.one_of(
+    segments,
+    st.builds(records.LeaderRecord, st.text(), st.text(), integers, integers, integers),
+    st.builds(records.StateRecord, st.binary()),
+    st.builds(records.BatchRecord, st.lists(segments, max_size=3), st.lists(integers)),
+    st.builds(records.HeaderRecord, st.just(create_entry(1, 0).request), integers),
+    st.builds(records.IndexRecord, integers, st.binary(), st.binary(), st.floats(0, 1e10)),
+    st.builds(records.ChunkRecord, st.lists(st.binary())),
+)
+
+
+@seeded
+@given(valid_records, st.data())
+def test_only_the_unchanged_record_decodes(record, data):
+    value = encode_record(KEY, record)
+    assert decode_record(KEY, value, type(record)) == record
+    index = data.draw(st.integers(0, len(value) - 1))
+    flipped = bytearray(value)
+    flipped[index] ^= data.draw(st.integers(1, 255))
+    for key, damaged in [(KEY, flipped), (KEY, value[:index]), (KEY, value + b"\0"), (b"x", value)]:
+        with pytest.raises(DamagedRecordError):
+            decode_record(key, bytes(damaged), type(record))
+
+
+@seeded
+@given(valid_records, st.integers(0, 40), st.binary(max_size=8))
+def test_malformed_body_with_a_valid_checksum_raises_no_other_error(record, offset, patch):
+    body = bytearray(msgspec.msgpack.encode(record))
+    body[offset : offset + len(patch)] = patch
+    with contextlib.suppress(DamagedRecordError):
+        decode_record(KEY, encode_record(KEY, msgspec.Raw(body)), type(record))
+
+
+def test_unknown_format_version_is_named():
+    with pytest.raises(DamagedRecordError, match="format version 2"):
+        decode_record(KEY, b"\2" + encode_record(KEY, Segment(1))[1:], Segment)
+
+
+@seeded
+@given(token_lists)
+def test_chunk_round_trip(token_ids):
+    content = struct.pack(f"<{len(token_ids)}i", *token_ids)
+    assert unpack_chunk(pack_chunk(content)) == content
+
+
+@pytest.mark.parametrize(("start", "token_ids"), [(8, [1]), (6, [9]), (4, [0, 1, 2])])
+def test_segment_rejects_gaps_and_contradictions(start, token_ids):
+    with pytest.raises(DamagedRecordError):
+        Segment(tag=1, start=5, token_ids=[1, 2]).extend_tokens(start, token_ids)
+
+
+async def test_log_in_format_version_1_is_readable(client):
+    sample = json.loads(Path(__file__).with_name("format_v1.json").read_text())
+    for key, value in sample.items():
+        request = {"key": key.encode(), "value": base64.b64decode(value)}
+        await client.send_request("kv/put", request, Response)
+    async with run_coordinator(client) as coordinator:
+        assert (coordinator.leadership.epoch, coordinator.leadership.cluster_state) == (3, b"state")
+        assert await coordinator.log.load_sessions(["session-1", "session-2"]) == {
+            "session-1": StoredSession(1, create_entry(1, 8).request, 7, [0, 1, 2, 3, 4], None),
+            "session-2": StoredSession(2, create_entry(2, 8).request, 7, [], "cancelled"),
+        }
