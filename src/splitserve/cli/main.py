@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from splitserve.cli import (
+from splitserve.cli import (, worker
     chat,
     cluster,
     coordinator,
@@ -25,6 +25,7 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,
 )
+app.command("worker")(worker.run_worker)
 app.command("coordinator")(coordinator.run_coordinator)
 app.command("gateway")(gateway.run_gateway)
 app.command("log")(log.run_log)

@@ -1,0 +1,90 @@
+"""`splitserve worker`: a remote device that holds one shard."""
+
+import contextlib
+import os
+from functools import partial
+from pathlib import Path
+from typing import Annotated
+
+import psutil
+import typer
+
+from splitserve.cli.options import (
+    CredentialsOption,
+    HostOption,
+    PortOption,
+    ThreadsOption,
+    load_credentials,
+    parse_size,
+    run_node,
+)
+from splitserve.rpc.tls import require_credentials
+
+DEFAULT_MEMORY_SHARE = 0.75
+DEFAULT_THREAD_COUNT = min(max((os.cpu_count() or 1) // 2, 1), 8)
+_CGROUP_MEMORY_LIMIT = Path("/sys/fs/cgroup/memory.max")
+
+
+def run_worker(
+    host: HostOption = "127.0.0.1",
+    port: PortOption = 50052,
+    credentials: CredentialsOption = None,
+    directory: Annotated[
+        Path | None,
+        typer.Option(
+            "--dir",
+            help="The directory of the weight cache.",
+            show_default="~/.cache/splitserve/worker-PORT",
+        ),
+    ] = None,
+    memory: Annotated[
+        str | None,
+        typer.Option(
+            metavar="SIZE",
+            help="The limit for weights and KV.",
+            show_default=f"{DEFAULT_MEMORY_SHARE:.0%} of the machine's memory",
+        ),
+    ] = None,
+    threads: ThreadsOption = DEFAULT_THREAD_COUNT,
+    cache_size: Annotated[
+        str, typer.Option(metavar="SIZE", help="The limit for the weight cache on disk.")
+    ] = "64GiB",
+    # Reproduces the timing of a large model with a small one. It is off because it only slows a
+    # worker down; turn it on for benchmarks. See journal/step-overhead.md.
+    step_time: Annotated[
+        str | None,
+        typer.Option(
+            metavar="BASE_MS,ROW_MS,CONTEXT_MS",
+            help="Emulate a slower device: the minimum step time per layer.",
+        ),
+    ] = None,
+) -> None:
+    """Run a worker. A coordinator gives it a shard."""
+    from splitserve.worker.blob_store import BlobStore
+    from splitserve.worker.device_thread import parse_step_time
+    from splitserve.worker.server import WorkerServer, serve_worker
+
+    loaded_credentials = load_credentials(credentials)
+    require_credentials(host, loaded_credentials)
+    memory_limit = _get_default_memory_limit() if memory is None else parse_size(memory)
+    emulated_time = None if step_time is None else parse_step_time(step_time)
+    store = BlobStore(directory or _get_default_directory(port), parse_size(cache_size))
+
+    # Loading the kernels can take seconds, so the options are checked first.
+    from splitserve.tensor.cpu import CpuDevice
+
+    device = CpuDevice(memory_limit, threads)
+    create_server = partial(WorkerServer, device, store, loaded_credentials, emulated_time)
+    run_node(serve_worker(create_server, host, port))
+
+
+def _get_default_memory_limit() -> int:
+    total = psutil.virtual_memory().total
+    with contextlib.suppress(OSError, ValueError):  # Absent or "max" without a container limit.
+        total = min(total, int(_CGROUP_MEMORY_LIMIT.read_text()))
+    return int(total * DEFAULT_MEMORY_SHARE)
+
+
+def _get_default_directory(port: int) -> Path:
+    cache_directory = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
+    return cache_directory / "splitserve" / f"worker-{port}"

@@ -1,0 +1,90 @@
+"""A delay-based window for receiver-driven bulk transfers. It does no I/O.
+
+As in BBR, the window is the highest recent delivery rate times the lowest recent round trip, here
+plus `TARGET_DELAY_S`. That bounds the transfer's own share of the link's queue. A controller that
+targets the total delay would starve whenever foreground traffic alone exceeds the target.
+"""
+
+import math
+from collections import deque
+from typing import NamedTuple
+
+TARGET_DELAY_S = 0.002
+MIN_REQUEST_BYTES = 6 * 2**10
+MAX_REQUEST_BYTES = 256 * 2**10  # Bounds the time that one reply takes on an event loop.
+MIN_WINDOW_BYTES = 2 * MIN_REQUEST_BYTES
+
+# A probe is a small request on a drained window. Without probes, every round trip would include
+# the transfer's own queue, and the window would grow without bound.
+PROBE_BYTES = 512
+PROBE_INTERVAL_S = 0.5
+
+_RATE_HISTORY_S = 1.0
+_ROUND_TRIP_HISTORY_S = 10.0
+
+
+class PacedRequest(NamedTuple):
+    size: int
+    sent_at: float
+    delivered_bytes: int  # The pacer's total at `sent_at`.
+    previous_round_trip_s: float
+
+
+class _SlidingMaximum:
+    def __init__(self, history_s: float) -> None:
+        self._history_s = history_s
+        self._samples: deque[tuple[float, float]] = deque()  # Times ascend and values descend.
+
+    def add_sample(self, value: float, now: float) -> float:
+        """Return the maximum of the last `history_s` seconds."""
+        samples = self._samples
+        while samples and samples[-1][1] <= value:
+            samples.pop()
+        samples.append((now, value))
+        while samples[0][0] < now - self._history_s:
+            samples.popleft()
+        return samples[0][1]
+
+
+class BulkPacer:
+    """Paces the requests to one source. Each started request must be finished or cancelled."""
+
+    def __init__(self) -> None:
+        self._rates = _SlidingMaximum(_RATE_HISTORY_S)
+        self._negated_round_trips = _SlidingMaximum(_ROUND_TRIP_HISTORY_S)
+        self._window_bytes = MIN_WINDOW_BYTES
+        self._request_bytes = MIN_REQUEST_BYTES
+        self._in_flight_bytes = 0
+        self._delivered_bytes = 0
+        self._round_trip_s = 0.0
+        self._probe_at = -math.inf
+
+    def start_request(self, now: float) -> PacedRequest | None:
+        """Reserve the bytes that the next request may ask for, or return None if it must wait."""
+        if now >= self._probe_at:
+            if self._in_flight_bytes:
+                return None
+            size = PROBE_BYTES
+            self._probe_at = now + PROBE_INTERVAL_S
+        else:
+            size = self._request_bytes
+            if self._in_flight_bytes + size // 2 > self._window_bytes:
+                return None
+        self._in_flight_bytes += size
+        return PacedRequest(size, now, self._delivered_bytes, self._round_trip_s)
+
+    def finish_request(self, request: PacedRequest, byte_count: int, now: float) -> None:
+        self._in_flight_bytes -= request.size
+        self._delivered_bytes += byte_count
+        self._round_trip_s = max(now - request.sent_at, 1e-6)
+        # Replies that arrive in a burst shorten one round trip, but not two in succession.
+        interval_s = max(self._round_trip_s, request.previous_round_trip_s)
+        rate_sample = (self._delivered_bytes - request.delivered_bytes) / interval_s
+        rate = self._rates.add_sample(rate_sample, now)
+        base_delay_s = -self._negated_round_trips.add_sample(-self._round_trip_s, now)
+        self._window_bytes = max(int(rate * (base_delay_s + TARGET_DELAY_S)), MIN_WINDOW_BYTES)
+        request_bytes = int(rate * TARGET_DELAY_S / 2)
+        self._request_bytes = min(max(request_bytes, MIN_REQUEST_BYTES), MAX_REQUEST_BYTES)
+
+    def cancel_request(self, request: PacedRequest) -> None:
+        self._in_flight_bytes -= request.size

@@ -1,0 +1,170 @@
+"""Executes device commands, with all blocking work off the event loop."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar, TypeVarTuple
+
+from splitserve.rpc.connection import Connection
+from splitserve.rpc.worker_messages import (
+    AllocateBuffer,
+    CopyTensor,
+    Data,
+    DeviceCommand,
+    Done,
+    FreeBuffer,
+    GetTensor,
+    LoadBlob,
+    ReadBlob,
+    RegisterGraph,
+    SetKvPool,
+    SetTensor,
+)
+from splitserve.tensor.device import Device, DeviceError
+from splitserve.worker.blob_loader import BlobLoader
+from splitserve.worker.blob_store import BlobStore
+from splitserve.worker.blocks import MAX_BLOCK_SIZE
+from splitserve.worker.core import WorkerCore
+from splitserve.worker.device_thread import DeviceThread
+from splitserve.worker.interface import CommandError
+from splitserve.worker.peers import PeerLinks
+
+MAX_READ_BYTES = 4 * 2**20  # A reply is encoded on the event loop.
+MAX_BLOB_BYTES = 64 * 2**20
+MAX_CONCURRENT_LOADS = 4  # Each holds a whole blob in memory.
+COPY_CHUNK_BYTES = 256 * 2**10
+
+_Result = TypeVar("_Result")
+_Arguments = TypeVarTuple("_Arguments")
+
+
+class CommandExecutor:
+    """Commands take effect in order of arrival, except that blob transfers run concurrently."""
+
+    def __init__(
+        self,
+        core: WorkerCore,
+        device: Device,
+        device_thread: DeviceThread,
+        store: BlobStore,
+        peers: PeerLinks,
+    ) -> None:
+        self._core = core
+        self._device = device
+        self._device_thread = device_thread
+        self._store = store
+        self._peers = peers
+        self._loader = BlobLoader(store, peers)
+        self._load_slots = asyncio.Semaphore(MAX_CONCURRENT_LOADS)
+        self._order_lock = asyncio.Lock()
+        # One thread, so that the device call of a cancelled command precedes every later call.
+        self._thread = ThreadPoolExecutor(1, "command")
+
+    async def execute_command(
+        self, command: DeviceCommand | ReadBlob, connection: Connection
+    ) -> Data | Done:
+        """Raises `CommandError` or `DeviceError`, or the error of a request to another node."""
+        if isinstance(command, ReadBlob):
+            return await self._read_blob(command)
+        if isinstance(command, LoadBlob):
+            return await self._load_blob(command, connection)
+        device = self._device
+        async with self._order_lock:
+            match command:
+                case AllocateBuffer(handle, size):
+                    await self._run_blocking(device.allocate_buffer, handle, size)
+                case FreeBuffer(handle):
+                    await self._run_blocking(self._free_buffer, handle)
+                case SetTensor(handle, offset, data):
+                    await self._run_blocking(device.write_buffer, handle, offset, data)
+                case GetTensor(handle, offset, size):
+                    _check_range("size", size, MAX_READ_BYTES)
+                    return Data(await self._run_blocking(device.read_buffer, handle, offset, size))
+                case CopyTensor():
+                    await self._copy_tensor(command)
+                case SetKvPool():
+                    await self._set_kv_pool(command)
+                case RegisterGraph(encoded_graph):
+                    await self._run_blocking(device.register_graph, encoded_graph)
+        return Done()
+
+    async def _run_blocking(
+        self, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments
+    ) -> _Result:
+        return await asyncio.get_running_loop().run_in_executor(self._thread, function, *arguments)
+
+    def _free_buffer(self, handle: str) -> None:
+        self._device.free_buffer(handle)
+        self._store.unpin_blobs(handle)
+
+    async def _read_blob(self, read: ReadBlob) -> Data:
+        _check_range("offset", read.offset, MAX_BLOB_BYTES)
+        _check_range("size", read.size, MAX_READ_BYTES)
+        data = await asyncio.to_thread(self._store.read_range, read.digest, read.offset, read.size)
+        return Data(data)
+
+    async def _load_blob(self, blob: LoadBlob, coordinator: Connection) -> Done:
+        _check_range("size", blob.size, MAX_BLOB_BYTES)
+        if blob.handle is not None:
+            async with self._order_lock:
+                self._check_buffer_range(blob.handle, blob.offset, blob.size)
+                await self._run_blocking(self._store.pin_blob, blob.handle, blob.digest)
+        async with self._load_slots:
+            data = await self._loader.load_blob(blob, coordinator)
+            if blob.handle is not None:
+                await self._run_blocking(self._device.write_buffer, blob.handle, blob.offset, data)
+        return Done()
+
+    async def _copy_tensor(self, copy: CopyTensor) -> None:
+        async def write_chunk(start: int, data: bytes) -> None:
+            offset = copy.target_offset + start
+            if copy.peer is None or copy.peer == self._core.membership.configuration.worker_id:
+                await self._run_blocking(self._device.write_buffer, copy.target, offset, data)
+            else:
+                await self._peers.send_request(copy.peer, SetTensor(copy.target, offset, data))
+
+        self._check_buffer_range(copy.source, copy.source_offset, copy.size)
+        for bound in (0, copy.size):  # Empty writes check the target before any of it changes.
+            await write_chunk(bound, b"")
+        starts = range(0, copy.size, COPY_CHUNK_BYTES)
+        # As in memmove, the direction makes a copy between overlapping ranges safe.
+        for start in reversed(starts) if copy.target_offset > copy.source_offset else starts:
+            offset, size = copy.source_offset + start, min(COPY_CHUNK_BYTES, copy.size - start)
+            data = await self._run_blocking(self._device.read_buffer, copy.source, offset, size)
+            await write_chunk(start, data)
+
+    async def write_peer_chunk(self, chunk: SetTensor) -> Done:
+        """Skips the command order, or two workers that copy to each other would deadlock."""
+        await self._run_blocking(self._device.write_buffer, chunk.handle, chunk.offset, chunk.data)
+        return Done()
+
+    async def _set_kv_pool(self, command: SetKvPool) -> None:
+        core, handle, layout = self._core, command.handle, command.layout
+        cache = core.replica.cache if core.replica else None
+        if cache and (cache.handle, cache.layout) == (handle, layout):
+            return
+        if layout:
+            _check_range("block_size", layout.block_size, MAX_BLOCK_SIZE)
+        previous = core.detach_pool()
+        await self._device_thread.wait_until_idle()
+        try:
+            await self._run_blocking(self._device.set_kv_pool, layout)
+        except DeviceError:
+            if previous:
+                core.attach_pool(previous, time.monotonic())
+            raise
+        if layout:
+            core.attach_empty_pool(handle, layout, time.monotonic())
+
+    def _check_buffer_range(self, handle: str, offset: int, size: int) -> None:
+        buffer_size = self._device.list_buffers().get(handle)
+        if buffer_size is None:
+            raise CommandError(f"buffer {handle!r} is not allocated")
+        _check_range(f"offset in buffer {handle!r}", offset, buffer_size)
+        _check_range(f"size at offset {offset} of buffer {handle!r}", size, buffer_size - offset)
+
+
+def _check_range(name: str, value: int, maximum: int) -> None:
+    if not 0 <= value <= maximum:
+        raise CommandError(f"{name} is {value}, expected 0 to {maximum}")

@@ -1,0 +1,119 @@
+"""The worker's state machine. Messages and the time go in; sends and graph runs come out."""
+
+from splitserve.rpc.worker_messages import Configure, ControlMessage, Hello, Poll, Report, Step
+from splitserve.tensor.device import KvLayout
+from splitserve.worker.blocks import BlockTable
+from splitserve.worker.interface import Effects, KvStorage, RunResult
+from splitserve.worker.kv_cache import KvCache
+from splitserve.worker.membership import Membership, Origin
+from splitserve.worker.peer_messages import PeerMessage, Ping
+from splitserve.worker.replica import KvReplica
+from splitserve.worker.step_queue import StepQueue
+
+TICK_INTERVAL_S = 0.02
+
+
+class WorkerCore:
+    """The caller tracks the control connection, and calls `handle_tick` every `TICK_INTERVAL_S`."""
+
+    def __init__(self, incarnation: int, storage: KvStorage, effects: Effects) -> None:
+        self.membership = Membership(incarnation)
+        self.replica: KvReplica | None = None
+        self._storage = storage
+        self._effects = effects
+        self._steps = StepQueue(effects, self.membership)
+        self._probed_by: set[int] = set()
+        self._empty_table = BlockTable(0, 0, change_count=1)  # Reported while there is no pool.
+
+    def handle_hello(self, hello: Hello, *, has_coordinator: bool) -> bool:
+        """Accept a coordinator or raise `CommandError`.
+
+        Return True if the worker left another cluster. The caller then frees the device's KV pool.
+        """
+        has_left_cluster = self.membership.accept_hello(hello, has_coordinator=has_coordinator)
+        if has_left_cluster:
+            self._steps.drop_fenced_steps()
+            self.detach_pool()
+        return has_left_cluster
+
+    def detach_pool(self) -> KvReplica | None:
+        """Stop using the KV pool. The device may replace it once every submitted run has ended."""
+        replica, self.replica = self.replica, None
+        if replica:
+            self._empty_table.change_count = replica.cache.table.change_count + 1
+        return replica
+
+    def attach_pool(self, replica: KvReplica, now: float) -> None:
+        self.replica = replica
+        replica.update_peers(now)
+
+    def attach_empty_pool(self, handle: str, layout: KvLayout, now: float) -> None:
+        self.detach_pool()
+        cache = KvCache(self._storage, handle, layout, self._empty_table.change_count)
+        self.attach_pool(KvReplica(self._effects, self.membership, cache), now)
+
+    def handle_control_message(self, message: ControlMessage, now: float) -> None:
+        """Handle a message from the connection with the latest accepted `Hello`."""
+        match message:
+            case Step():
+                self._steps.add_step(message, None)
+            case Poll():
+                self._answer_poll(message, now)
+            case Configure():
+                self._apply_configuration(message, now)
+            case _ if self.replica:
+                self.replica.handle_command(message, now)
+        self._steps.submit_steps(self.replica, now)
+
+    def handle_peer_message(self, message: PeerMessage, origin: Origin, now: float) -> None:
+        sender = self.membership.find_sender(origin)
+        if sender is None:
+            return
+        match message:
+            case Step():
+                self._steps.add_step(message, origin)
+            case Ping():
+                self._probed_by.add(sender.worker_id)
+            case _ if self.replica:
+                self.replica.handle_peer_message(message, sender, origin, now)
+        self._steps.submit_steps(self.replica, now)
+
+    def handle_run_result(self, result: RunResult, now: float) -> None:
+        self._steps.finish_step(result, self.replica, now)
+        self._steps.submit_steps(self.replica, now)
+
+    def handle_tick(self, now: float) -> None:
+        if self.replica:
+            self.replica.handle_tick(now)
+        self._steps.submit_steps(self.replica, now)
+
+    def _apply_configuration(self, configuration: Configure, now: float) -> None:
+        if configuration.version <= self.membership.configuration.version:
+            return
+        self.membership.set_configuration(configuration)
+        self._steps.drop_fenced_steps()
+        if self.replica:
+            self.replica.update_peers(now)
+
+    def _answer_poll(self, poll: Poll, now: float) -> None:
+        table = self.replica.cache.table if self.replica else self._empty_table
+        running_us, running_row_count = self._steps.measure_running_step(now)
+        report = Report(
+            poll_id=poll.poll_id,
+            configuration_version=self.membership.configuration.version,
+            change_count=table.change_count,
+            block_states=table.encode_states(table.list_changed_blocks(poll.since)),
+            headers=list(table.headers.values()) if poll.since == 0 else None,
+            pending_steps=self._steps.list_pending_steps(),
+            running_us=running_us,
+            running_row_count=running_row_count,
+            finished_steps=self._steps.pop_finished_steps(now),
+            probed_by=sorted(self._probed_by),
+            fetch_backlog=self.replica.fetcher.backlog if self.replica else 0,
+            step_count=self._steps.step_count,
+            overrun_count=self._steps.overrun_count,
+        )
+        self._probed_by.clear()
+        self._effects.send_to_coordinator(report)
+        for worker_id in sorted(self.membership.peers.keys() & poll.probe):
+            self._effects.send_to_peer(worker_id, Ping())

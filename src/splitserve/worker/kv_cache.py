@@ -1,0 +1,188 @@
+"""Every read and write of one KV pool, under the block rules.
+
+A valid position never changes, and no block changes while a submitted step has it pinned.
+"""
+
+from collections import deque
+from collections.abc import Callable, Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest
+
+from splitserve.rpc.worker_messages import BlockCopy
+from splitserve.tensor.device import KvLayout
+from splitserve.worker.blocks import BlockTable
+from splitserve.worker.interface import KvStorage
+from splitserve.worker.peer_messages import KvPayload, KvRange
+from splitserve.worker.step_plan import StepPlan
+
+MAX_DEFERRED_CHANGES = 1024
+ERASE_BATCH_BYTES = 2**20  # Zeroing thousands of blocks at once would delay polls.
+
+
+class KvCache:
+    def __init__(
+        self, storage: KvStorage, handle: str, layout: KvLayout, change_count: int
+    ) -> None:
+        self.handle = handle
+        self.layout = layout
+        self.table = BlockTable(layout.block_count, layout.block_size, change_count)
+        self._storage = storage
+        self._pool_id = xxh3_64_intdigest(handle.encode())
+        self._plans: list[StepPlan] = []  # Of the submitted steps.
+        self._deferred_changes: deque[Callable[[], None]] = deque()
+        self._unerased_ends: dict[int, int] = {}  # By block: where its dropped data ends.
+
+    def count_tokens(self, byte_count: int) -> int:
+        """Return how many tokens fit in `byte_count`, but at least one."""
+        return max(byte_count // self.layout.token_bytes, 1)
+
+    # Steps
+
+    def can_pin(self, plan: StepPlan) -> bool:
+        """Return whether `plan` is independent of the submitted steps and the deferred changes."""
+        return not self._deferred_changes and all(
+            other.pinned_blocks.isdisjoint([new.block for new in plan.new_ranges])
+            and plan.pinned_blocks.isdisjoint(other.new_headers)
+            for other in self._plans
+        )
+
+    def pin_blocks(self, plan: StepPlan) -> None:
+        self._plans.append(plan)
+
+    def commit_step(self, plan: StepPlan) -> None:
+        for header in plan.new_headers.values():
+            self.table.assign_header(header)
+        for new in plan.new_ranges:
+            self.table.raise_valid_length(new.block, new.offset + new.token_count)
+
+    def discard_step(self, plan: StepPlan) -> None:
+        """Keep nothing of a step that ran. It has overwritten the blocks that it was to reset."""
+        for block in plan.new_headers:
+            self._drop_block(block)
+
+    def unpin_blocks(self, plan: StepPlan) -> None:
+        self._plans.remove(plan)
+        while self._deferred_changes and not self._plans:
+            self._deferred_changes.popleft()()
+
+    # Other changes
+
+    def schedule_change(self, blocks: list[int], apply_change: Callable[[], None]) -> None:
+        """Apply a change to `blocks` once they are unpinned, and after all earlier changes.
+
+        If a hung device fills the queue, the change is lost, as its message could have been.
+        """
+        if not self._deferred_changes and not self._is_pinned(blocks):
+            apply_change()
+        elif len(self._deferred_changes) < MAX_DEFERRED_CHANGES:
+            self._deferred_changes.append(apply_change)
+
+    def write_payload(self, payload: KvPayload) -> None:
+        """Append the part of each range that continues its block's valid positions."""
+        if not self._is_well_formed(payload):
+            return
+        table, token_bytes = self.table, self.layout.token_bytes
+        for header in payload.headers:
+            table.assign_header(header)
+        data, data_end = memoryview(payload.data), 0
+        new_lengths: dict[int, int] = {}
+        new_ranges, parts = [], []
+        for kv_range in payload.ranges:
+            block, generation = kv_range.block, kv_range.generation
+            data_end += kv_range.token_count * token_bytes
+            length = new_lengths.get(block) or table.get_valid_length(block, generation)
+            end = kv_range.offset + kv_range.token_count
+            if 0 < generation == table.get_generation(block) and kv_range.offset <= length < end:
+                new_ranges.append((block, length, end - length))
+                parts.append(data[data_end - (end - length) * token_bytes : data_end])
+                new_lengths[block] = end
+        if new_ranges:
+            self._storage.write_kv(_pack_ranges(new_ranges), b"".join(parts))
+        for block, length in new_lengths.items():
+            table.raise_valid_length(block, length)
+
+    def copy_blocks(self, copies: Iterable[BlockCopy]) -> None:
+        for copy in copies:
+            target = copy.target
+            if not self.table.is_in_range(target.block):
+                continue
+            source = KvRange(copy.source, copy.source_generation, 0, copy.token_count)
+            data = self.read_payload([source], self.layout.block_size)[0].data
+            token_count = len(data) // self.layout.token_bytes
+            copied = KvRange(target.block, target.generation, 0, token_count)
+            self.write_payload(KvPayload(self._pool_id, [target], [copied], data))
+            # The coordinator assumes an outcome, so the next report must state the real one.
+            self.table.mark_changed(target.block)
+
+    def drop_blocks(self, blocks: Iterable[tuple[int, int]]) -> None:
+        for block, generation in blocks:
+            if 0 < generation == self.table.get_generation(block):
+                self._drop_block(block)
+        self.erase_dropped_data()
+
+    def erase_dropped_data(self) -> None:
+        """Zero one batch of dropped positions, except those that have become valid again."""
+        token_budget = self.count_tokens(ERASE_BATCH_BYTES)
+        for block in list(self._unerased_ends):
+            if self._is_pinned([block]):
+                continue
+            end = self._unerased_ends[block]
+            valid_length = self.table.get_valid_length(block, self.table.get_generation(block))
+            start = max(valid_length, end - token_budget)
+            if start < end:
+                zeros = bytes((end - start) * self.layout.token_bytes)
+                self._storage.write_kv(_pack_ranges([(block, start, end - start)]), zeros)
+                token_budget -= end - start
+            if start > valid_length:
+                self._unerased_ends[block] = start
+                return
+            del self._unerased_ends[block]
+
+    # Reads
+
+    def read_payload(self, ranges: Iterable[KvRange], token_limit: int) -> tuple[KvPayload, int]:
+        """Read the valid part of `ranges`, up to `token_limit` tokens.
+
+        Also return the number of leading ranges that `token_limit` did not truncate.
+        """
+        headers, found, finished_count = [], [], 0
+        overwritten_blocks = {block for plan in self._plans for block in plan.new_headers}
+        for kv_range in ranges:
+            block, generation, offset = kv_range.block, kv_range.generation, kv_range.offset
+            valid_length = self.table.get_valid_length(block, generation)
+            available = min(valid_length - offset, kv_range.token_count)
+            if available > 0 and offset >= 0 and block not in overwritten_blocks:
+                if token_limit > 0:
+                    found.append(KvRange(block, generation, offset, min(available, token_limit)))
+                    if offset == 0:
+                        headers.append(self.table.headers[block])
+                token_limit -= available
+                if token_limit < 0:
+                    break
+            finished_count += 1
+        rows = [(kv_range.block, kv_range.offset, kv_range.token_count) for kv_range in found]
+        data = self._storage.read_kv(_pack_ranges(rows)) if rows else b""
+        return KvPayload(self._pool_id, headers, found, data), finished_count
+
+    def _is_pinned(self, blocks: list[int]) -> bool:
+        return any(not plan.pinned_blocks.isdisjoint(blocks) for plan in self._plans)
+
+    def _drop_block(self, block: int) -> None:
+        self.table.clear_block(block)
+        self._unerased_ends[block] = self.layout.block_size
+
+    def _is_well_formed(self, payload: KvPayload) -> bool:
+        token_count = 0
+        for kv_range in payload.ranges:
+            end = kv_range.offset + kv_range.token_count
+            if not 0 <= kv_range.offset <= end <= self.layout.block_size:
+                return False
+            token_count += kv_range.token_count
+        expected_size = token_count * self.layout.token_bytes
+        return payload.pool_id == self._pool_id and len(payload.data) == expected_size
+
+
+def _pack_ranges(ranges: list[tuple[int, int, int]]) -> NDArray[np.int32]:
+    return np.array(ranges, np.int32)

@@ -1,0 +1,135 @@
+"""Streams newly computed KV to the replicas, with flow control.
+
+A window bounds the unacknowledged bytes, so a replica that resumes after a pause releases little
+onto the link. Ranges beyond the window wait in a backlog. For a replica that acknowledges, a long
+backlog delays new steps; for a silent one it is discarded, and `FetchBlocks` repairs the gap.
+"""
+
+from collections import deque
+from collections.abc import Iterable
+
+from splitserve.rpc.worker_messages import Member
+from splitserve.worker.interface import Effects
+from splitserve.worker.kv_cache import KvCache
+from splitserve.worker.peer_messages import KvAppend, KvPayload, KvRange
+
+ACK_INTERVAL_BYTES = 24 * 2**10  # Also the message size, so a busy stream is acknowledged often.
+MIN_WINDOW_BYTES = 128 * 2**10  # 26 ms at 40 Mbit/s.
+WINDOW_DURATION_S = 0.025  # On a faster link, the window is what was acknowledged in this time.
+BACKPRESSURE_TIMEOUT_S = 0.06  # The longest that a silent replica delays a step.
+BACKLOG_TIMEOUT_S = 0.25
+MAX_BACKLOG_WINDOWS = 6  # Applies once backpressure has timed out.
+ACK_RETRY_S = 0.1
+
+
+class _ReplicaStream:
+    def __init__(self, effects: Effects, cache: KvCache, worker_id: int) -> None:
+        self._effects = effects
+        self._cache = cache
+        self._worker_id = worker_id
+        self._backlog: deque[KvRange] = deque()
+        self._window_bytes = MIN_WINDOW_BYTES
+        self._sent_offset = 0
+        self._requested_offset = 0  # The last `ack_offset` sent.
+        self._acknowledged_offset = 0
+        self._requested_at = 0.0
+        self._waiting_since = 0.0  # For the next acknowledgement.
+        self._recent_acks: deque[tuple[float, int]] = deque()  # Time and offset.
+
+    def append_ranges(self, ranges: list[KvRange], now: float) -> None:
+        self._backlog += ranges
+        self._send_backlog(now)
+
+    def handle_ack(self, offset: int, now: float) -> None:
+        if not self._acknowledged_offset < offset <= self._requested_offset:
+            return
+        self._acknowledged_offset, self._waiting_since = offset, now
+        self._recent_acks.append((now, offset))
+        while self._recent_acks[0][0] < now - WINDOW_DURATION_S:
+            self._recent_acks.popleft()
+        self._window_bytes = max(offset - self._recent_acks[0][1], MIN_WINDOW_BYTES)
+        self._send_backlog(now)
+
+    def handle_tick(self, now: float) -> None:
+        silence_s = self._get_silence(now)
+        if silence_s > BACKLOG_TIMEOUT_S or (
+            silence_s > BACKPRESSURE_TIMEOUT_S and self._is_backlog_above(MAX_BACKLOG_WINDOWS)
+        ):
+            self._backlog.clear()
+        if min(silence_s, now - self._requested_at) > ACK_RETRY_S:
+            # The request or its acknowledgement may have been lost with a connection.
+            empty_payload, _ = self._cache.read_payload([], 0)
+            self._send_payload(empty_payload, now, requests_ack=True)
+
+    def has_backpressure(self, now: float) -> bool:
+        return self._is_backlog_above(1) and self._get_silence(now) <= BACKPRESSURE_TIMEOUT_S
+
+    def _get_silence(self, now: float) -> float:
+        is_waiting = self._acknowledged_offset < self._requested_offset
+        return now - self._waiting_since if is_waiting else 0.0
+
+    def _is_backlog_above(self, window_count: int) -> bool:
+        token_count = sum(kv_range.token_count for kv_range in self._backlog)
+        return token_count * self._cache.layout.token_bytes > window_count * self._window_bytes
+
+    def _send_backlog(self, now: float) -> None:
+        while self._backlog and self._sent_offset - self._acknowledged_offset < self._window_bytes:
+            payload = self._pop_payload()
+            self._sent_offset += len(payload.data)
+            requests_ack = self._sent_offset - self._requested_offset >= ACK_INTERVAL_BYTES
+            self._send_payload(payload, now, requests_ack=requests_ack)
+
+    def _pop_payload(self) -> KvPayload:
+        backlog = self._backlog
+        token_limit = token_budget = -(-ACK_INTERVAL_BYTES // self._cache.layout.token_bytes)
+        ranges = []
+        while backlog and token_budget:
+            head = backlog.popleft()
+            if (excess := head.token_count - token_budget) > 0:
+                block, generation, offset = head.block, head.generation, head.offset
+                backlog.appendleft(KvRange(block, generation, offset + token_budget, excess))
+                head = KvRange(block, generation, offset, token_budget)
+            ranges.append(head)
+            token_budget -= head.token_count
+        return self._cache.read_payload(ranges, token_limit)[0]
+
+    def _send_payload(self, payload: KvPayload, now: float, *, requests_ack: bool) -> None:
+        if requests_ack:
+            if self._acknowledged_offset == self._requested_offset:
+                self._waiting_since = now
+            self._requested_offset, self._requested_at = self._sent_offset, now
+        message = KvAppend(payload, self._sent_offset if requests_ack else 0)
+        if not self._effects.send_to_peer(self._worker_id, message):
+            self._backlog.clear()
+            self._acknowledged_offset = self._requested_offset = self._sent_offset
+
+
+class KvStreamer:
+    """The streams of one KV pool."""
+
+    def __init__(self, effects: Effects, cache: KvCache) -> None:
+        self._effects = effects
+        self._cache = cache
+        self._streams: dict[Member, _ReplicaStream] = {}
+
+    def set_replicas(self, replicas: Iterable[Member]) -> None:
+        self._streams = {
+            replica: self._streams.get(replica)
+            or _ReplicaStream(self._effects, self._cache, replica.worker_id)
+            for replica in replicas
+        }
+
+    def append_ranges(self, ranges: list[KvRange], now: float) -> None:
+        for stream in self._streams.values():
+            stream.append_ranges(ranges, now)
+
+    def handle_ack(self, sender: Member, offset: int, now: float) -> None:
+        if stream := self._streams.get(sender):
+            stream.handle_ack(offset, now)
+
+    def handle_tick(self, now: float) -> None:
+        for stream in self._streams.values():
+            stream.handle_tick(now)
+
+    def has_backpressure(self, now: float) -> bool:
+        return any(stream.has_backpressure(now) for stream in self._streams.values())

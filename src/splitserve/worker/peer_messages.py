@@ -1,0 +1,63 @@
+"""One-way messages between workers. Any of them may be lost, repeated or reordered."""
+
+from splitserve.rpc.worker_messages import (
+    BlockHeader,
+    ControlMessage,
+    Data,
+    DeviceCommand,
+    Done,
+    Hello,
+    Message,
+    ReadBlob,
+    Record,
+    Step,
+)
+
+
+class KvRange(Record, frozen=True):
+    block: int
+    generation: int
+    offset: int
+    token_count: int
+
+
+class KvPayload(Record, frozen=True):
+    # A hash of the pool's handle. All shards use the same blocks and generations, so only this
+    # field tells their KV apart when a worker has an outdated configuration.
+    pool_id: int
+    headers: list[BlockHeader]  # For the ranges at offset 0.
+    ranges: list[KvRange]
+    data: bytes
+
+
+class KvAppend(Message):
+    """Newly computed KV, for a replica."""
+
+    payload: KvPayload
+    ack_offset: int  # The bytes streamed so far if the sender expects a `KvAck`, else 0.
+
+
+class KvAck(Message):
+    ack_offset: int
+
+
+class KvRead(Message):
+    """Asks for the valid part of `ranges`, in order, up to `token_limit` tokens in total."""
+
+    read_id: int
+    ranges: list[KvRange]
+    token_limit: int
+
+
+class KvReadReply(Message):
+    read_id: int
+    payload: KvPayload
+    finished_count: int  # The leading ranges of which the source has nothing more.
+
+
+class Ping(Message):
+    pass
+
+
+PeerMessage = Step | KvAppend | KvAck | KvRead | KvReadReply | Ping
+ToWorker = Hello | DeviceCommand | ControlMessage | PeerMessage | ReadBlob | Data | Done

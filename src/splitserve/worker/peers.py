@@ -1,0 +1,79 @@
+"""A worker's outgoing connections. All that it sends to one peer shares one, so it is ordered."""
+
+import asyncio
+from collections.abc import Iterable
+
+from splitserve.rpc.connection import Connection
+from splitserve.rpc.endpoint import Endpoint
+from splitserve.rpc.frame import Envelope
+from splitserve.rpc.worker_messages import Member, ReadBlob, SetTensor
+from splitserve.worker.peer_messages import PeerMessage
+
+REQUEST_TIMEOUT_S = 2.0
+
+
+class _PeerLink:
+    def __init__(self, endpoint: Endpoint, member: Member) -> None:
+        self.member = member
+        self.connection: Connection | None = None
+        self._opened = asyncio.Event()
+        self.connector = asyncio.create_task(endpoint.maintain_connection(member.address, self))
+
+    async def wait_for_connection(self) -> Connection:
+        while self.connection is None:
+            await self._opened.wait()
+        return self.connection
+
+    def handle_open(self, connection: Connection) -> None:
+        self.connection = connection
+        self._opened.set()
+
+    def handle_message(self, connection: Connection, envelope: Envelope) -> None:
+        connection.close(f"the peer sent {type(envelope.message).__name__}, expected only replies")
+
+    def handle_close(self, connection: Connection) -> None:
+        if connection is self.connection:
+            self.connection = None
+            self._opened.clear()
+
+
+class PeerLinks:
+    def __init__(self, endpoint: Endpoint) -> None:
+        self._endpoint = endpoint
+        self._members: dict[int, Member] = {}
+        self._links: dict[int, _PeerLink] = {}
+
+    def set_members(self, members: dict[int, Member], preconnected_ids: Iterable[int]) -> None:
+        """Connect to `preconnected_ids` now, and to other members at their first use."""
+        self._members = members
+        for worker_id, link in list(self._links.items()):
+            if members.get(worker_id) != link.member:
+                self._links.pop(worker_id).connector.cancel()
+        for worker_id in preconnected_ids:
+            self._open_link(worker_id)
+
+    def send_message(self, worker_id: int, message: PeerMessage) -> bool:
+        link = self._open_link(worker_id)
+        if link is None or link.connection is None:
+            return False
+        link.connection.send_message(message)
+        return True
+
+    async def send_request(self, worker_id: int, request: ReadBlob | SetTensor) -> object:
+        """Return the reply, or raise `RemoteError` or `ConnectionError`."""
+        link = self._open_link(worker_id)
+        if link is None:
+            raise ConnectionError(f"peer {worker_id} is not a member of the worker's group")
+        try:
+            async with asyncio.timeout(REQUEST_TIMEOUT_S):
+                connection = await link.wait_for_connection()
+                return await connection.send_request(request)
+        except TimeoutError:
+            raise ConnectionError(
+                f"peer {worker_id} did not answer within {REQUEST_TIMEOUT_S:g} s"
+            ) from None
+
+    def _open_link(self, worker_id: int) -> _PeerLink | None:
+        if worker_id not in self._links and worker_id in self._members:
+            self._links[worker_id] = _PeerLink(self._endpoint, self._members[worker_id])
+        return self._links.get(worker_id)

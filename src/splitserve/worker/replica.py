@@ -1,0 +1,75 @@
+"""One KV pool with its replication: applies the messages that read or change blocks."""
+
+from splitserve.rpc.pacing import MAX_REQUEST_BYTES
+from splitserve.rpc.worker_messages import CopyBlocks, DropBlocks, FetchBlocks, Member
+from splitserve.worker.interface import Effects
+from splitserve.worker.kv_cache import KvCache
+from splitserve.worker.kv_fetch import KvFetcher
+from splitserve.worker.kv_stream import KvStreamer
+from splitserve.worker.membership import Membership, Origin
+from splitserve.worker.peer_messages import KvAck, KvAppend, KvPayload, KvRead, KvReadReply
+
+
+class KvReplica:
+    def __init__(self, effects: Effects, membership: Membership, cache: KvCache) -> None:
+        self.cache = cache
+        self.streamer = KvStreamer(effects, cache)
+        self.fetcher = KvFetcher(effects, cache)
+        self._effects = effects
+        self._membership = membership
+
+    def update_peers(self, now: float) -> None:
+        peers, replicas = self._membership.peers, self._membership.configuration.replicas
+        self.streamer.set_replicas(peers[replica] for replica in replicas if replica in peers)
+        if self.fetcher.source not in peers.values():
+            self.fetcher.replace_queue(None, [], now)
+
+    def handle_command(self, command: CopyBlocks | DropBlocks | FetchBlocks, now: float) -> None:
+        cache = self.cache
+        match command:
+            case CopyBlocks(copies=copies):
+                blocks = [block for copy in copies for block in (copy.source, copy.target.block)]
+                cache.schedule_change(blocks, lambda: cache.copy_blocks(copies))
+            case DropBlocks(blocks=dropped):
+                blocks = [block for block, _ in dropped]
+                cache.schedule_change(blocks, lambda: cache.drop_blocks(dropped))
+            case FetchBlocks():
+                source = self._membership.peers.get(command.source)
+                self.fetcher.replace_queue(source, command.blocks, now)
+
+    def handle_peer_message(
+        self,
+        message: KvAppend | KvAck | KvRead | KvReadReply,
+        sender: Member,
+        origin: Origin,
+        now: float,
+    ) -> None:
+        match message:
+            case KvAppend():
+                if message.ack_offset:
+                    self._effects.send_to_peer(sender.worker_id, KvAck(message.ack_offset))
+                self._schedule_write(message.payload, origin)
+            case KvAck():
+                self.streamer.handle_ack(sender, message.ack_offset, now)
+            case KvRead():
+                token_limit = min(message.token_limit, self.cache.count_tokens(MAX_REQUEST_BYTES))
+                payload, finished_count = self.cache.read_payload(message.ranges, token_limit)
+                reply = KvReadReply(message.read_id, payload, finished_count)
+                self._effects.send_to_peer(sender.worker_id, reply)
+            case KvReadReply():
+                self._schedule_write(message.payload, origin)
+                self.fetcher.handle_reply(message, now)
+
+    def handle_tick(self, now: float) -> None:
+        self.streamer.handle_tick(now)
+        self.fetcher.handle_tick(now)
+        self.cache.erase_dropped_data()
+
+    def _schedule_write(self, payload: KvPayload, origin: Origin) -> None:
+        def write_payload() -> None:
+            if self._membership.find_sender(origin):  # It may be fenced while the write waits.
+                self.cache.write_payload(payload)
+
+        blocks = [kv_range.block for kv_range in payload.ranges]
+        blocks += [header.block for header in payload.headers]
+        self.cache.schedule_change(blocks, write_payload)

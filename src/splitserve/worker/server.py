@@ -1,0 +1,217 @@
+"""Connects the worker's core to sockets, the clock and the device thread."""
+
+import asyncio
+import gc
+import logging
+import sys
+import time
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from splitserve.rpc.address import format_address
+from splitserve.rpc.connection import Connection, RemoteError
+from splitserve.rpc.endpoint import Endpoint
+from splitserve.rpc.frame import Envelope
+from splitserve.rpc.tls import Credentials
+from splitserve.rpc.worker_messages import (
+    Configure,
+    ControlMessage,
+    DeviceCommand,
+    Hello,
+    Message,
+    ReadBlob,
+    SetKvPool,
+    SetTensor,
+    WorkerEvent,
+    WorkerInfo,
+)
+from splitserve.tensor.device import Batch, Device, DeviceError
+from splitserve.worker.blob_store import BlobStore
+from splitserve.worker.commands import CommandExecutor
+from splitserve.worker.core import TICK_INTERVAL_S, WorkerCore
+from splitserve.worker.device_thread import DeviceThread, StepTime
+from splitserve.worker.interface import CommandError, RunResult
+from splitserve.worker.membership import Origin
+from splitserve.worker.peer_messages import PeerMessage, ToWorker
+from splitserve.worker.peers import PeerLinks
+
+logger = logging.getLogger(__name__)
+
+MAX_OPEN_REQUESTS = 1024  # Per connection.
+GIL_SWITCH_INTERVAL_S = 0.0005  # With Python's 5 ms, a busy command thread would delay polls.
+
+
+class WorkerServer:
+    """Create it on the event loop. The constructor runs the device's self-test."""
+
+    def __init__(
+        self,
+        device: Device,
+        store: BlobStore,
+        credentials: Credentials | None,
+        step_time: StepTime | None,
+    ) -> None:
+        self._device = device
+        self._self_test_digest = device.run_self_test()
+        self._endpoint = Endpoint(ToWorker, credentials)
+        self._peers = PeerLinks(self._endpoint)
+        self._core = WorkerCore(self._endpoint.incarnation, device, self)
+        self._device_thread = DeviceThread(device, step_time, self._handle_run_result)
+        self._executor = CommandExecutor(
+            self._core, device, self._device_thread, store, self._peers
+        )
+        self._control: Connection | None = None
+        self._requests: dict[Connection, set[asyncio.Task[None]]] = {}
+
+    async def listen(self, host: str, port: int) -> asyncio.Server:
+        return await self._endpoint.listen(host, port, self)
+
+    async def serve_forever(self, listener: asyncio.Server) -> None:
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._device_thread.run_jobs())
+                while True:
+                    await asyncio.sleep(TICK_INTERVAL_S)
+                    self._core.handle_tick(time.monotonic())
+        finally:
+            listener.close()
+            self._peers.set_members({}, ())
+            for connection in self._requests:
+                connection.close()
+
+    # Effects
+
+    def send_to_coordinator(self, message: WorkerEvent) -> None:
+        if self._control:
+            self._control.send_message(message)
+
+    def send_to_peer(self, worker_id: int, message: PeerMessage) -> bool:
+        return self._peers.send_message(worker_id, message)
+
+    def submit_run(self, graph: str, batch: Batch, layer_count: int) -> None:
+        self._device_thread.submit_run(graph, batch, layer_count)
+
+    # Handler
+
+    def handle_open(self, connection: Connection) -> None:
+        self._requests[connection] = set()
+
+    def handle_message(self, connection: Connection, envelope: Envelope) -> None:
+        message = envelope.message
+        if envelope.request_id:
+            self._start_request(connection, envelope)
+        elif connection is self._control and isinstance(message, ControlMessage):
+            self._core.handle_control_message(message, time.monotonic())
+            if isinstance(message, Configure):
+                self._apply_membership()
+        elif isinstance(message, PeerMessage):
+            origin = Origin(envelope.incarnation, envelope.epoch)
+            self._core.handle_peer_message(message, origin, time.monotonic())
+        else:  # A superseded coordinator reconnects, and its `Hello` is judged again.
+            connection.close(f"unexpected one-way {type(message).__name__}")
+
+    def handle_close(self, connection: Connection) -> None:
+        self._cancel_requests(connection)
+        del self._requests[connection]
+        if connection is self._control:
+            self._control = None
+            logger.info("lost the coordinator: %s", connection.close_reason)
+
+    def _handle_run_result(self, result: RunResult) -> None:
+        self._core.handle_run_result(result, time.monotonic())
+
+    def _apply_membership(self) -> None:
+        membership = self._core.membership
+        configuration = membership.configuration
+        self._endpoint.epoch = configuration.epoch
+        self._peers.set_members(membership.peers, configuration.replicas + configuration.successors)
+
+    # Requests
+
+    def _start_request(self, connection: Connection, envelope: Envelope) -> None:
+        async def send_reply() -> None:
+            try:
+                connection.send_reply(envelope.request_id, await execute_request())
+            except (CommandError, DeviceError, RemoteError, ConnectionError) as error:
+                connection.send_error(envelope.request_id, str(error))
+
+        def finish_request(task: asyncio.Task[None]) -> None:
+            tasks.discard(task)
+            if task.cancelled():
+                connection.send_error(envelope.request_id, "another connection took control")
+            elif error := task.exception():
+                logger.error("%s failed", type(envelope.message).__name__, exc_info=error)
+                connection.send_error(envelope.request_id, f"internal {type(error).__name__}")
+
+        tasks = self._requests[connection]
+        try:
+            execute_request = self._admit_request(connection, envelope)
+        except CommandError as error:
+            connection.send_error(envelope.request_id, str(error))
+            return
+        task = asyncio.create_task(send_reply())
+        tasks.add(task)
+        task.add_done_callback(finish_request)
+
+    def _admit_request(
+        self, connection: Connection, envelope: Envelope
+    ) -> Callable[[], Awaitable[Message]]:
+        """Check the sender's authority, and return the function that executes its request."""
+        request = envelope.message
+        if len(self._requests[connection]) >= MAX_OPEN_REQUESTS:
+            raise CommandError(f"the connection already has {MAX_OPEN_REQUESTS} open requests")
+        if isinstance(request, Hello):
+            has_left_cluster = self._accept_coordinator(connection, request)
+            return partial(self._answer_hello, connection, has_left_cluster)
+        if connection is self._control and isinstance(request, DeviceCommand):
+            return partial(self._executor.execute_command, request, connection)
+        if self._core.membership.find_sender(Origin(envelope.incarnation, envelope.epoch)):
+            if isinstance(request, ReadBlob):
+                return partial(self._executor.execute_command, request, connection)
+            if isinstance(request, SetTensor):
+                return partial(self._executor.write_peer_chunk, request)
+        raise CommandError(
+            f"{type(request).__name__} is not allowed on this connection: device commands need "
+            "the latest accepted Hello, and peer requests need a current member"
+        )
+
+    def _accept_coordinator(self, connection: Connection, hello: Hello) -> bool:
+        """Make `connection` the control connection. Return whether the worker left a cluster."""
+        superseded = None if self._control is connection else self._control
+        has_left_cluster = self._core.handle_hello(hello, has_coordinator=superseded is not None)
+        if self._control and (superseded or has_left_cluster):
+            self._cancel_requests(self._control)
+        if self._control is not connection:
+            logger.info("accepted the coordinator of term %d", hello.term)
+        self._control = connection
+        self._apply_membership()
+        return has_left_cluster
+
+    async def _answer_hello(self, connection: Connection, has_left_cluster: bool) -> WorkerInfo:
+        if has_left_cluster:
+            await self._executor.execute_command(SetKvPool("", None), connection)
+        device, replica = self._device, self._core.replica
+        return WorkerInfo(
+            incarnation=self._endpoint.incarnation,
+            memory_limit=device.memory_limit,
+            memory_used=device.memory_used,
+            self_test_digest=self._self_test_digest,
+            buffers=device.list_buffers(),
+            kv_pool=replica.cache.handle if replica else None,
+            graphs=device.list_graphs(),
+        )
+
+    def _cancel_requests(self, connection: Connection) -> None:
+        for task in self._requests[connection]:
+            task.cancel()
+
+
+async def serve_worker(create_server: Callable[[], WorkerServer], host: str, port: int) -> None:
+    """Run a worker as the only role of this process."""
+    server = create_server()
+    sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
+    gc.collect()
+    gc.freeze()  # A collection that scans the kernel compiler's objects would delay polls.
+    listener = await server.listen(host, port)
+    logger.info("listening on %s", format_address(*listener.sockets[0].getsockname()[:2]))
+    await server.serve_forever(listener)

@@ -1,0 +1,141 @@
+"""Takes each step from its arrival, through the device, to the next hop of its route."""
+
+from collections import deque
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from splitserve.rpc.worker_messages import FinishedStep, Step, StepRejected, StepResult
+from splitserve.tensor.device import DeviceError
+from splitserve.worker.interface import Effects, RunResult
+from splitserve.worker.membership import Membership, Origin
+from splitserve.worker.replica import KvReplica
+from splitserve.worker.step_plan import StepPlan, StepRejectedError, count_rows, plan_step
+
+MAX_WAITING_STEPS = 256
+MAX_SUBMITTED_STEPS = 2  # With the next step already checked, the device never waits for the core.
+MAX_FINISHED_STEPS = 1024
+
+
+class _WaitingStep(NamedTuple):
+    step: Step
+    origin: Origin | None
+
+
+class _SubmittedStep(NamedTuple):
+    step: Step
+    origin: Origin | None
+    plan: StepPlan
+    replica: KvReplica
+
+
+class StepQueue:
+    def __init__(self, effects: Effects, membership: Membership) -> None:
+        self.step_count = 0
+        self.overrun_count = 0
+        self._effects = effects
+        self._membership = membership
+        self._waiting: deque[_WaitingStep] = deque()
+        self._submitted: deque[_SubmittedStep] = deque()
+        self._is_head_dependent = False  # The first waiting step needs an idle device.
+        self._running_since = 0.0
+        # Step id, row count, duration and end time.
+        self._finished: deque[tuple[int, int, float, float]] = deque(maxlen=MAX_FINISHED_STEPS)
+
+    def add_step(self, step: Step, origin: Origin | None) -> None:
+        if not self._membership.is_step_allowed(step, origin):
+            return
+        if len(self._waiting) < MAX_WAITING_STEPS:
+            self._waiting.append(_WaitingStep(step, origin))
+        else:
+            self._reject_step(step, f"the queue is full ({MAX_WAITING_STEPS} steps)")
+
+    def drop_fenced_steps(self) -> None:
+        is_allowed = self._membership.is_step_allowed
+        self._waiting = deque(waiting for waiting in self._waiting if is_allowed(*waiting))
+
+    def submit_steps(self, replica: KvReplica | None, now: float) -> None:
+        """Check waiting steps in order, and pass them to the device while it has room."""
+        while (
+            self._waiting
+            and len(self._submitted) < MAX_SUBMITTED_STEPS
+            and not self._is_head_dependent
+        ):
+            if replica is None:
+                self._reject_step(self._waiting.popleft().step, "the worker has no KV pool")
+            elif replica.streamer.has_backpressure(now):
+                return
+            elif self._try_step(*self._waiting[0], replica, now):
+                self._waiting.popleft()
+            else:
+                self._is_head_dependent = True
+
+    def finish_step(self, result: RunResult, current_replica: KvReplica | None, now: float) -> None:
+        step, origin, plan, replica = self._submitted.popleft()
+        self._running_since, self._is_head_dependent = now, False
+        if isinstance(result.outputs, DeviceError):
+            self._reject_step(step, str(result.outputs))
+        elif replica is current_replica and self._membership.is_step_allowed(step, origin):
+            self._forward_step(step, result.outputs)
+            replica.cache.commit_step(plan)
+            self._finished.append((step.step_id, len(plan.batch.positions), result.duration_s, now))
+            self.step_count += 1
+            self.overrun_count += result.is_overrun
+            replica.cache.unpin_blocks(plan)
+            replica.streamer.append_ranges(plan.new_ranges, now)
+            return
+        else:
+            replica.cache.discard_step(plan)
+        replica.cache.unpin_blocks(plan)
+
+    def list_pending_steps(self) -> list[int]:
+        submitted_ids = [submitted.step.step_id for submitted in self._submitted]
+        return submitted_ids + [waiting.step.step_id for waiting in self._waiting]
+
+    def measure_running_step(self, now: float) -> tuple[int, int]:
+        """Return the microseconds and the row count of the step on the device, or zeros."""
+        if not self._submitted:
+            return 0, 0
+        return _to_microseconds(now - self._running_since), count_rows(self._submitted[0].step)
+
+    def pop_finished_steps(self, now: float) -> list[FinishedStep]:
+        steps = [
+            FinishedStep(step_id, rows, _to_microseconds(duration_s), _to_microseconds(now - end))
+            for step_id, rows, duration_s, end in self._finished
+        ]
+        self._finished.clear()
+        return steps
+
+    def _try_step(self, step: Step, origin: Origin | None, replica: KvReplica, now: float) -> bool:
+        """Submit or reject `step`. Return False if the outcome depends on a submitted step."""
+        try:
+            plan = plan_step(replica.cache.table, step)
+        except StepRejectedError as error:
+            if self._submitted:
+                return False
+            self._reject_step(step, str(error), error.block_states)
+            return True
+        if not replica.cache.can_pin(plan):
+            return False
+        if not self._submitted:
+            self._running_since = now
+        replica.cache.pin_blocks(plan)
+        self._submitted.append(_SubmittedStep(step, origin, plan, replica))
+        graph = self._membership.configuration.graph
+        self._effects.submit_run(graph, plan.batch, replica.cache.layout.layer_count)
+        return True
+
+    def _forward_step(self, step: Step, outputs: bytes) -> None:
+        next_hop = step.route.index(self._membership.configuration.worker_id) + 1
+        if next_hop < len(step.route):
+            self._effects.send_to_peer(step.route[next_hop], replace(step, inputs=outputs))
+        else:
+            self._effects.send_to_coordinator(StepResult(step.step_id, step.epoch, outputs))
+
+    def _reject_step(self, step: Step, reason: str, block_states: bytes = b"") -> None:
+        rejection = StepRejected(step.step_id, step.epoch, reason, block_states)
+        self._effects.send_to_coordinator(rejection)
+
+
+def _to_microseconds(seconds: float) -> int:
+    return round(seconds * 1e6)
