@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from splitserve.cli import (, worker
+from splitserve.cli import (
     chat,
     cluster,
     coordinator,
@@ -15,6 +15,7 @@ from splitserve.cli import (, worker
     log,
     reference,
     status,
+    worker,
     workers,
 )
 from splitserve.errors import UserError
