@@ -6,6 +6,7 @@ import sys
 import typer
 
 from splitserve.cli import (
+    bench,
     chat,
     cluster,
     coordinator,
@@ -33,6 +34,7 @@ app.command("log")(log.run_log)
 app.command("status")(status.show_status)
 app.command("chat")(chat.run_chat)
 app.command("reference")(reference.run_reference)
+app.command("bench")(bench.run_bench)
 app.command("demo")(demo.run_demo)
 app.add_typer(cluster.app, name="cluster")
 app.add_typer(workers.app, name="workers")

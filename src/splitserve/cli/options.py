@@ -82,7 +82,7 @@ def load_credentials(directory: Path | None) -> Credentials | None:
 
 def run_node(coroutine: Coroutine[Any, Any, object]) -> None:
     """Run a node's main coroutine on uvloop. SIGINT and SIGTERM cancel it."""
-    _configure_process()
+    configure_process()
     # Closing the loop joins its executor's threads, which may be in a long, blocking call.
     exit_timer = threading.Timer(THREAD_EXIT_TIMEOUT_S, os._exit, [0])
     with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
@@ -97,6 +97,16 @@ def run_node(coroutine: Coroutine[Any, Any, object]) -> None:
     exit_timer.cancel()
 
 
+def configure_process() -> None:
+    """Set up private files, many sockets and short garbage-collection pauses."""
+    os.umask(0o077)
+    _raise_open_file_limit()
+    # Imported modules hold most of a node's objects. Freezing excludes them from every later
+    # collection, which would otherwise pause the event loop long enough to look like a fault.
+    gc.freeze()
+    gc.set_threshold(*GC_THRESHOLDS)
+
+
 def _raise_open_file_limit() -> None:
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     is_unlimited = hard_limit == resource.RLIM_INFINITY
@@ -104,12 +114,3 @@ def _raise_open_file_limit() -> None:
     if 0 <= soft_limit < limit:
         with contextlib.suppress(ValueError):  # macOS enforces a cap below its hard limit.
             resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
-
-
-def _configure_process() -> None:
-    os.umask(0o077)
-    _raise_open_file_limit()
-    # Imported modules hold most of a node's objects. Freezing excludes them from every later
-    # collection, which would otherwise pause the event loop long enough to look like a fault.
-    gc.freeze()
-    gc.set_threshold(*GC_THRESHOLDS)

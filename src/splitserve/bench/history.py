@@ -1,0 +1,217 @@
+"""The history file: what a run's clients sent and observed.
+
+The file is a signature followed by length-prefixed MessagePack records. Times are seconds since
+the start of the run. A received token takes eight bytes: its id and its arrival time.
+"""
+
+import os
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, BinaryIO, Literal
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from splitserve.errors import UserError
+
+SIGNATURE = b"splitserve history 1\n"  # Ends with the format version.
+TICKS_PER_SECOND = 10_000  # Arrival times are uint32 ticks, which last 119 hours.
+
+TurnKind = Literal["preload", "first", "follow-up"]
+EventKind = Literal[
+    "opened",  # The first chunk of a stream.
+    "paused",  # A chunk with "status": "paused".
+    "stored",  # The position that GET /v1/sessions/{id} reported.
+    "refused",  # HTTP 429 or 503 with Retry-After. `detail` is the error code.
+    "disconnected",  # The client closed the stream on purpose.
+    "broken",  # The connection failed or timed out.
+    "misnumbered",  # A chunk's position disagreed with the number of tokens in the stream.
+    "diverged",  # A repeated request returned other tokens or another session.
+    "failed",  # Any other error response, or a stream that ended without [DONE].
+]
+
+
+class Record(msgspec.Struct, array_like=True, tag=True, gc=False):
+    pass
+
+
+class RunStart(Record):
+    model: str
+    workload: str
+    seed: int
+    session_count: int
+    has_external_faults: bool  # Whether faults may occur that the history does not list.
+
+
+class RunEnd(Record):
+    load_start_s: float  # After the preload.
+    load_end_s: float  # Before the open turns drain.
+    max_driver_lag_s: float
+
+
+class TurnRequest(Record):
+    """A completion request, with its prompt stored as a difference from the previous turn."""
+
+    kind: TurnKind
+    reused_token_count: int  # A prefix of the client's previous prompt and answer.
+    new_token_ids: list[int]
+    max_tokens: int
+    temperature: float
+    seed: int
+
+    def build_body(self, previous_token_ids: list[int]) -> dict[str, Any]:
+        return {
+            "prompt": previous_token_ids[: self.reused_token_count] + self.new_token_ids,
+            "max_tokens": self.max_tokens,
+            "temperature": self.temperature,
+            "seed": self.seed,
+            "ignore_eos": True,
+        }
+
+
+class Event(Record):
+    time_s: float
+    kind: EventKind
+    token_count: int  # Received so far.
+    reported_position: int | None = None
+    detail: str = ""
+
+
+class Turn(Record):
+    """One session, over all the connections that it took."""
+
+    client_index: int
+    request: TurnRequest
+    start_s: float
+    end_s: float = 0.0
+    session_id: str | None = None
+    outcome: Literal["unfinished", "completed", "cancelled", "failed"] = "unfinished"
+    events: list[Event] = msgspec.field(default_factory=list)
+    token_data: bytearray = msgspec.field(default_factory=bytearray)  # uint32 (id, tick) pairs.
+
+    @property
+    def token_count(self) -> int:
+        return len(self.token_data) // 8
+
+    @property
+    def token_ids(self) -> list[int]:
+        token_ids: list[int] = np.frombuffer(self.token_data, "<u4")[::2].tolist()
+        return token_ids
+
+    @property
+    def arrival_times(self) -> NDArray[np.float64]:
+        return np.frombuffer(self.token_data, "<u4")[1::2].astype(np.float64) / TICKS_PER_SECOND
+
+    def append_token(self, token_id: int, time_s: float) -> None:
+        tick = round(time_s * TICKS_PER_SECOND)
+        self.token_data += token_id.to_bytes(4, "little") + tick.to_bytes(4, "little")
+
+
+class Fault(Record):
+    action: str
+    role: str
+    nodes: list[str]
+    peer: str | None
+    exceeds_redundancy: bool
+    start_s: float
+    end_s: float | None = None
+    restored_s: float | None = None  # When the nodes provided redundancy again.
+
+
+class StatusSample(Record):
+    time_s: float
+    gateway_index: int
+    state: str
+    epoch: int
+    eviction_count: int
+    coordinator: str | None
+    log_leader: str | None
+    worker_states: dict[str, str]  # Omits healthy workers.
+
+
+class MemorySample(Record):
+    time_s: float
+    node: str
+    pid: int
+    resident_bytes: int  # Of the node's process group.
+
+
+AnyRecord = RunStart | RunEnd | Turn | Fault | StatusSample | MemorySample
+
+
+@dataclass
+class History:
+    start: RunStart
+    end: RunEnd | None = None  # None if the run was interrupted.
+    turns: list[Turn] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    statuses: list[StatusSample] = field(default_factory=list)
+    memory_samples: list[MemorySample] = field(default_factory=list)
+
+
+class HistoryWriter:
+    """Keeps the run's clock, and writes on a thread so that a slow disk is not seen as a stall."""
+
+    def __init__(self, path: Path) -> None:
+        try:
+            self._file = os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb")
+        except OSError as error:
+            raise UserError(f"cannot create history file {path}: {error.strerror}") from error
+        self._path = path
+        self._start_time = time.monotonic()
+        self._executor = ThreadPoolExecutor(max_workers=1)
+        self._write_error: OSError | None = None
+        self._write_data(SIGNATURE)
+
+    def get_time(self) -> float:
+        return time.monotonic() - self._start_time
+
+    def write_record(self, record: AnyRecord) -> None:
+        body = msgspec.msgpack.encode(record)
+        self._executor.submit(self._write_data, len(body).to_bytes(4, "little") + body)
+
+    def close(self) -> None:
+        self._executor.shutdown()
+        if self._write_error is not None:
+            raise UserError(f"cannot write history file {self._path}: {self._write_error}")
+        self._file.close()
+
+    def _write_data(self, data: bytes) -> None:
+        if self._write_error is None:
+            try:
+                self._file.write(data)
+                self._file.flush()
+            except OSError as error:
+                self._write_error = error
+
+
+def read_history(path: Path) -> History:
+    try:
+        with path.open("rb") as file:
+            records = list(_read_records(file)) if file.read(len(SIGNATURE)) == SIGNATURE else []
+    except (OSError, msgspec.DecodeError) as error:
+        raise UserError(f"cannot read history file {path}: {error}") from error
+    if not records or not isinstance(records[0], RunStart):
+        raise UserError(f"{path} is not a history file of this version of `splitserve bench`")
+    return History(
+        start=records[0],
+        end=next((record for record in records if isinstance(record, RunEnd)), None),
+        turns=[record for record in records if isinstance(record, Turn)],
+        faults=[record for record in records if isinstance(record, Fault)],
+        statuses=[record for record in records if isinstance(record, StatusSample)],
+        memory_samples=[record for record in records if isinstance(record, MemorySample)],
+    )
+
+
+def _read_records(file: BinaryIO) -> Iterator[AnyRecord]:
+    """Stop at a truncated last record, which a killed run may leave."""
+    decoder = msgspec.msgpack.Decoder(AnyRecord)
+    while size := int.from_bytes(file.read(4), "little"):
+        body = file.read(size)
+        if len(body) < size:
+            return
+        yield decoder.decode(body)

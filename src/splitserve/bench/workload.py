@@ -1,0 +1,146 @@
+"""Seeded multi-turn workloads. A client's requests depend only on the seed, never on timing."""
+
+import math
+import random
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Literal
+
+from splitserve.bench.history import TurnKind, TurnRequest
+
+Interruption = Literal["disconnect", "retry", "cancel"]
+
+INTERRUPTIONS: tuple[Interruption, ...] = ("disconnect", "retry", "cancel")
+TEMPERATURES = (0.0, 0.7, 1.0)
+
+
+@dataclass(frozen=True)
+class LogNormal:
+    median: float
+    sigma: float
+    minimum: float
+    maximum: float
+
+    def sample_value(self, rng: random.Random) -> float:
+        value = self.median * math.exp(rng.gauss(0, self.sigma))
+        return min(max(value, self.minimum), self.maximum)
+
+
+@dataclass(frozen=True)
+class Workload:
+    name: str
+    default_session_count: int
+    context_length: int
+    private_tokens: LogNormal  # The part of a conversation's context that no other one shares.
+    question_tokens: LogNormal
+    answer_tokens: LogNormal
+    turns_per_conversation: LogNormal
+    is_preloaded: bool = False  # Each client loads one context, and restarts conversations from it.
+    document_count: int = 0  # Shared prefixes with Zipf-distributed popularity.
+    document_tokens: LogNormal = LogNormal(0, 0, 0, 0)
+    think_time_s: LogNormal = LogNormal(0, 0, 0, 0)
+    interruption_probability: float = 0.0
+
+
+WORKLOADS = {
+    workload.name: workload
+    for workload in (
+        Workload(
+            name="short",
+            default_session_count=16,
+            context_length=512,
+            private_tokens=LogNormal(40, 0.6, 4, 200),
+            question_tokens=LogNormal(12, 0.5, 2, 50),
+            answer_tokens=LogNormal(60, 0.6, 8, 200),
+            turns_per_conversation=LogNormal(3, 0.5, 1, 8),
+            interruption_probability=0.15,
+        ),
+        Workload(
+            name="long-context",
+            default_session_count=200,
+            context_length=8192,
+            private_tokens=LogNormal(7050, 0.005, 7000, 7100),
+            question_tokens=LogNormal(30, 0.5, 8, 100),
+            answer_tokens=LogNormal(450, 0.4, 120, 950),
+            turns_per_conversation=LogNormal(4, 0, 4, 4),
+            is_preloaded=True,
+        ),
+        Workload(
+            name="skewed",
+            default_session_count=100,
+            context_length=8192,
+            private_tokens=LogNormal(300, 1.0, 16, 2000),
+            question_tokens=LogNormal(80, 1.0, 4, 600),
+            answer_tokens=LogNormal(120, 0.8, 8, 550),
+            turns_per_conversation=LogNormal(3, 0.8, 1, 20),
+            document_count=50,
+            document_tokens=LogNormal(2000, 0.7, 200, 5000),
+            think_time_s=LogNormal(4, 1.0, 0.1, 60),
+            interruption_probability=0.15,
+        ),
+    )
+}
+
+
+@dataclass(frozen=True)
+class TurnPlan:
+    request: TurnRequest
+    think_time_s: float = 0.0  # After the turn.
+    interruption: Interruption | None = None
+    interruption_position: int = 0
+
+
+class TurnPlanner:
+    def __init__(self, workload: Workload, seed: int, vocab_size: int) -> None:
+        self._workload = workload
+        self._seed = seed
+        self._vocabulary = range(vocab_size)
+        rng = random.Random(f"{seed}/documents")
+        self._documents = [
+            self._sample_tokens(rng, workload.document_tokens)
+            for _ in range(max(workload.document_count, 1))
+        ]
+        self._document_weights = [1 / rank for rank in range(1, len(self._documents) + 1)]
+
+    def generate_plans(self, client_index: int) -> Iterator[TurnPlan]:
+        """Yield a client's turns without end. In a preloaded workload, the first is the preload."""
+        rng = random.Random(f"{self._seed}/client/{client_index}")
+        if self._workload.is_preloaded:
+            context = self._sample_context(rng)
+            yield TurnPlan(TurnRequest("preload", 0, context, 1, temperature=0.0, seed=0))
+            while True:
+                yield from self._generate_conversation(rng, len(context), [])
+        while True:
+            yield from self._generate_conversation(rng, 0, self._sample_context(rng))
+
+    def _generate_conversation(
+        self, rng: random.Random, reused_count: int, context: list[int]
+    ) -> Iterator[TurnPlan]:
+        workload = self._workload
+        for _ in range(round(workload.turns_per_conversation.sample_value(rng))):
+            new_token_ids = context + self._sample_tokens(rng, workload.question_tokens)
+            prompt_length = reused_count + len(new_token_ids)
+            answer_length = round(workload.answer_tokens.sample_value(rng))
+            max_tokens = min(answer_length, workload.context_length - prompt_length)
+            if max_tokens < workload.answer_tokens.minimum:
+                return
+            kind: TurnKind = "follow-up" if reused_count else "first"
+            temperature, seed = rng.choice(TEMPERATURES), rng.getrandbits(31)
+            is_interrupted = rng.random() < workload.interruption_probability
+            plan = TurnPlan(
+                TurnRequest(kind, reused_count, new_token_ids, max_tokens, temperature, seed),
+                think_time_s=workload.think_time_s.sample_value(rng),
+                interruption=rng.choice(INTERRUPTIONS) if is_interrupted else None,
+                interruption_position=rng.randrange(1, max_tokens),
+            )
+            yield plan
+            is_cancelled = plan.interruption == "cancel"
+            received_count = plan.interruption_position if is_cancelled else max_tokens
+            reused_count, context = prompt_length + received_count, []
+
+    def _sample_context(self, rng: random.Random) -> list[int]:
+        [document] = rng.choices(self._documents, self._document_weights)
+        return document + self._sample_tokens(rng, self._workload.private_tokens)
+
+    def _sample_tokens(self, rng: random.Random, length: LogNormal) -> list[int]:
+        return rng.choices(self._vocabulary, k=round(length.sample_value(rng)))
