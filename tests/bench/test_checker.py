@@ -1,0 +1,201 @@
+"""Each kind of violation is caught in a constructed history, and its permitted form is not."""
+
+import contextlib
+import json
+
+import pytest
+from typer.testing import CliRunner
+
+from splitserve.bench.checker import check_history
+from splitserve.bench.history import (
+    Event,
+    Fault,
+    History,
+    HistoryWriter,
+    MemorySample,
+    RunEnd,
+    RunStart,
+    StatusSample,
+    Turn,
+    TurnRequest,
+    read_history,
+)
+from splitserve.bench.report import build_report, print_report
+from splitserve.cli.main import app
+from splitserve.errors import UserError
+from splitserve.model.reference import Reference
+
+MODEL = "synthetic:tiny"
+
+
+def create_turn(arrival_times=(1, 2), events=(), kind="first", outcome="completed"):
+    request = TurnRequest(kind, 0, [1, 2, 3], len(arrival_times), 0.0, 0)
+    turn = Turn(0, request, 0, arrival_times[-1], "session", outcome, list(events))
+    for time_s in arrival_times:
+        turn.append_token(7, time_s)
+    return turn
+
+
+def create_fault(role="worker", start_s=1.5, restored_s=20, exceeds_redundancy=False):
+    return Fault(
+        "pause", role, ["node"], None, exceeds_redundancy, start_s, start_s + 1, restored_s
+    )
+
+
+def create_status(time_s, state="healthy", epoch=5, eviction_count=0, coordinator="a", gateway=0):
+    return StatusSample(time_s, gateway, state, epoch, eviction_count, coordinator, "log-0", {})
+
+
+def create_history(turn=None, faults=(), statuses=(), has_external_faults=False):
+    start = RunStart(MODEL, "short", 0, 1, has_external_faults)
+    return History(start, RunEnd(0, 100, 0), [turn or create_turn()], list(faults), list(statuses))
+
+
+def list_promises(*arguments, **options):
+    history = create_history(*arguments, **options)
+    return [violation.promise for violation in check_history(history)]
+
+
+def write_history(path, history):
+    with contextlib.closing(HistoryWriter(path)) as writer:
+        for record in (history.start, *history.turns, history.end):
+            writer.write_record(record)
+
+
+@pytest.mark.parametrize(
+    ("event", "faults", "expected"),
+    [
+        (Event(2, "opened", 0), [], []),
+        (Event(2, "misnumbered", 1, 3), [], ["P1"]),
+        (Event(2, "diverged", 1), [], ["P1"]),
+        (Event(2, "stored", 2, 1), [], ["P2"]),
+        (Event(2, "stored", 2, 2), [], []),
+        (Event(2, "failed", 1, None, "HTTP 404"), [], ["P2"]),
+        (Event(2, "broken", 1), [create_fault("coordinator")], ["P3"]),
+        (Event(2, "broken", 1), [create_fault("gateway", start_s=5)], ["P3"]),
+        (Event(2, "broken", 1), [create_fault("gateway")], []),
+        (Event(2, "refused", 0, None, "redundancy_exhausted"), [create_fault()], ["P3"]),
+        (Event(2, "refused", 0), [create_fault(exceeds_redundancy=True)], []),
+        (Event(2, "refused", 0, None, "capacity_exceeded"), [], []),
+        (Event(2, "paused", 2, 1), [], ["P5"]),
+        (Event(2, "paused", 2, 2), [], []),
+    ],
+)
+def test_event(event, faults, expected):
+    assert list_promises(create_turn(events=[event]), faults) == expected
+
+
+def test_session_that_never_resumes():
+    assert list_promises(create_turn(outcome="unfinished")) == ["P2"]
+
+
+def test_stall_within_redundancy_is_not_excused_by_the_cluster_status():
+    assert list_promises(create_turn([1, 10.9]), [create_fault()]) == []
+    turn = create_turn([1, 11.1], [Event(4, "paused", 1, 1)])
+    statuses = [create_status(5, "unavailable")]
+    assert list_promises(turn, [create_fault()], statuses) == ["P3"]
+    assert list_promises(turn, statuses=statuses, has_external_faults=True) == []
+    assert list_promises(turn, has_external_faults=True) == ["P3"]
+
+
+def test_late_first_token_is_a_stall_only_for_a_follow_up_turn():
+    assert list_promises(create_turn([12, 13], kind="follow-up"), [create_fault()]) == ["P3"]
+    assert list_promises(create_turn([12, 13], kind="first"), [create_fault()]) == []
+
+
+def test_outage_must_be_reported_as_a_pause():
+    faults = [create_fault(exceeds_redundancy=True)]
+    assert list_promises(create_turn([1, 19]), faults) == ["P5"]
+    assert list_promises(create_turn([1, 19], [Event(4, "paused", 1, 1)]), faults) == []
+
+
+def test_admission_during_an_outage():
+    turn = create_turn(events=[Event(1, "opened", 0)])
+    statuses = [create_status(0, "unavailable"), create_status(2, "unavailable")]
+    assert list_promises(turn, statuses=statuses) == ["P5"]
+    assert list_promises(turn, statuses=[*statuses, create_status(3, "degraded")]) == []
+
+
+@pytest.mark.parametrize(
+    ("next_status", "faulted_role", "expected"),
+    [
+        (create_status(3, epoch=4), "worker", ["P4"]),
+        (create_status(3, epoch=4, gateway=1), "worker", []),
+        (create_status(3, eviction_count=1), "worker", ["P4"]),
+        (create_status(3, eviction_count=1, epoch=6), "worker", []),
+        (create_status(3, coordinator="b"), "coordinator", ["P4"]),
+        (create_status(3, coordinator="b", epoch=6), "coordinator", []),
+        (create_status(3, coordinator="b", epoch=6), "worker", ["P3"]),
+    ],
+)
+def test_status_transition(next_status, faulted_role, expected):
+    statuses = [create_status(2), next_status]
+    assert list_promises(faults=[create_fault(faulted_role)], statuses=statuses) == expected
+
+
+def test_empty_or_unrestored_run_fails():
+    assert list_promises(faults=[create_fault(restored_s=None)]) == ["run"]
+    history = create_history()
+    history.turns.clear()
+    assert len(build_report(history, check_history(history)).violations) == 1
+
+
+def test_truncated_file_is_read_but_fails(tmp_path):
+    path, history = tmp_path / "history", create_history()
+    write_history(path, history)
+    assert read_history(path) == history
+    assert path.stat().st_mode & 0o777 == 0o600
+    path.write_bytes(path.read_bytes()[:-1])
+    assert read_history(path).turns == history.turns
+    assert [violation.promise for violation in check_history(read_history(path))] == ["run"]
+    path.write_text("other content")
+    with pytest.raises(UserError, match="not a history file"):
+        read_history(path)
+
+
+def test_report_attributes_stalls_to_faults(capsys):
+    faults = [
+        create_fault(start_s=1.1, restored_s=2.6),
+        create_fault(start_s=3.1, restored_s=5.6),
+        create_fault("log", start_s=6.1, restored_s=8),
+    ]
+    history = create_history(create_turn([1, 2, 2.5, 3, 6, 11]), faults)
+    history.memory_samples = [MemorySample(60 * i, "worker-0", 1, i * 2**21) for i in range(8)]
+    report = build_report(history, [])
+    summary = report.faults["worker pause"]
+    assert (summary.count, summary.stall_s.median, summary.stall_s.maximum) == (2, 2, 3)
+    assert summary.restoration_s.maximum == 1.5
+    assert report.faults["log pause"].stall_s.maximum == 5
+    assert report.memory["worker-0"].trend_mib_per_minute == pytest.approx(2)
+    print_report(report)
+    assert capsys.readouterr().out.endswith("PASS: no violation\n")
+
+
+def test_command_finds_wrong_duplicated_skipped_and_missing_tokens(tmp_path):
+    reference = Reference(MODEL)
+    request = TurnRequest("first", 0, [600, 601], 6, 1.0, 3)
+    ids = reference.complete_request(request.build_body([]))["token_ids"]
+    follow_up = TurnRequest("follow-up", 5, [602], 6, 1.0, 4)
+    follow_up_ids = reference.complete_request(follow_up.build_body([600, 601, *ids]))["token_ids"]
+    history = create_history()
+    history.turns.clear()
+    for session_id, turn_request, outcome, token_ids in [
+        ("correct", request, "completed", ids),
+        ("cancelled", request, "cancelled", ids[:3]),
+        ("follow-up", follow_up, "completed", follow_up_ids),
+        ("wrong", request, "cancelled", [ids[0], ids[1] ^ 1]),
+        ("duplicated", request, "completed", ids[:3] + ids[2:5]),
+        ("skipped", request, "cancelled", ids[:2] + ids[3:]),
+        ("missing", request, "completed", ids[:5]),
+        ("extra", request, "completed", [*ids, 600]),
+    ]:
+        history.turns.append(Turn(0, turn_request, 0, 1, session_id, outcome))
+        for token_id in token_ids:
+            history.turns[-1].append_token(token_id, 1)
+    path = tmp_path / "history"
+    write_history(path, history)
+    result = CliRunner().invoke(app, ["bench", "--check", str(path), "--json"])
+    assert result.exit_code == 1
+    violations = json.loads(result.stdout)["violations"]
+    expected = dict.fromkeys(["wrong", "duplicated", "skipped", "missing", "extra"], "P1")
+    assert {item["session_id"]: item["promise"] for item in violations} == expected
