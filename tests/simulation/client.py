@@ -1,0 +1,162 @@
+"""One user behind a gateway. It checks every message against the promises."""
+
+import itertools
+from array import array
+
+from splitserve.coordinator.interface import GatewayDisconnected, GatewayMessage
+from splitserve.rpc.session_messages import (
+    Accepted,
+    DeleteSession,
+    FinishSession,
+    GetSession,
+    OpenSession,
+    Refused,
+    SessionRequest,
+    SessionSnapshot,
+    SessionUpdates,
+)
+from splitserve.tensor.sampling import SamplingParams
+from tests.simulation.engine import Process, check_promise
+from tests.simulation.model import VOCAB_SIZE, generate_reference
+
+CONTEXT_LENGTH = 128
+PROMISED_STALL_S = 10
+
+
+class SimulatedClient(Process):
+    def __init__(self, world, index):
+        super().__init__(world.engine, f"client-{index}")
+        self.request = None
+        self.token_count = 0
+        self.max_gap_s = 0.0
+        self.refusal_count = 0
+        self._world = world
+        self._rng = world.rng
+        self._index = index
+        self._numbers = itertools.count(1)
+        self._channel = None
+        self._build_command = None
+        self._history = []
+        self._received, self._expected = [], []
+        self._token_at = None
+        self._is_paused = False
+        self.call_later(self._rng.uniform(0, 0.3), self._start_turn)
+
+    def repeat_command(self):
+        """Send the open command to the present leader, as a gateway does after a takeover."""
+        if self._build_command:
+            self._channel = next(self._numbers)
+            self._send_event(GatewayMessage(self._index, self._build_command(self._channel)))
+
+    def report_pause(self):
+        """A gateway reports a pause by itself while it has no coordinator."""
+        self._is_paused = True
+
+    def check_logged(self, message):
+        for position in self._list_positions(message):
+            stored = self._world.log.find_session(self.request.session_id)
+            is_logged = stored is not None and position <= len(stored.token_ids)
+            check_promise(is_logged, "P2: a session or a token was sent before it was logged")
+
+    def receive_message(self, message):
+        for item in message.updates if isinstance(message, SessionUpdates) else [message]:
+            if item.channel != self._channel:
+                continue
+            if isinstance(item, Refused):
+                self._handle_refusal(item)
+            elif isinstance(item, Accepted):
+                self._end_turn()
+            elif isinstance(item, SessionSnapshot):
+                known_count = len(self._received)
+                check_promise(item.token_ids[:known_count] == self._received, "P2: lost tokens")
+                self._accept_tokens(item.token_ids[known_count:], len(item.token_ids), item)
+            else:
+                self._accept_tokens(item.token_ids, item.position, item)
+
+    def _list_positions(self, message):
+        if isinstance(message, SessionUpdates):
+            return [item.position for item in message.updates if item.channel == self._channel]
+        is_snapshot = isinstance(message, SessionSnapshot) and message.channel == self._channel
+        return [len(message.token_ids)] if is_snapshot else []
+
+    def _send_event(self, event):
+        leader = self._world.leader
+        self._world.network.send_reliably(self, leader, leader.dispatch_event, event)
+
+    def _send_command(self, command_type, *fields):
+        self._command_type = command_type
+        self._build_command = lambda channel: command_type(channel, *fields)
+        self.repeat_command()
+
+    def _send_session_command(self, command_type, *fields):
+        self._send_command(command_type, self.request.session_id, self.request.tenant, *fields)
+
+    def _close_channel(self):
+        self._channel = self._build_command = self._token_at = None
+
+    def _start_turn(self):
+        rng = self._rng
+        if self._world.is_stopping:
+            return
+        if not self._history or len(self._history) > 70:
+            self._history = list(rng.choice(self._world.documents))
+        self._history += rng.choices(range(VOCAB_SIZE), k=rng.randint(1, 12))
+        self.request = SessionRequest(
+            session_id=f"{self.name}.{next(self._numbers)}",
+            tenant=f"tenant-{self._index % 2}",
+            prompt=array("i", self._history).tobytes(),
+            sampling=SamplingParams(temperature=rng.choice([0, 1]), seed=rng.getrandbits(32)),
+            max_tokens=rng.randint(1, 40),
+            stop_token_ids=rng.choice([(), (), (0,)]),
+            metadata=b"",
+        )
+        self._received = []
+        self._expected = generate_reference(self.request, self._world.shard_count)
+        self._send_command(OpenSession, self.request)
+
+    def _end_turn(self):
+        self._history += self._received
+        self._close_channel()
+        self.request = None
+        self.call_later(self._rng.choice([0, 0.05, 0.5]), self._start_turn)
+
+    def _handle_refusal(self, refusal):
+        if refusal.code == "session_not_found":
+            check_promise(self._command_type is DeleteSession, "P2: a session was lost")
+            self._end_turn()
+            return
+        check_promise(refusal.code == "redundancy_exhausted", f"refused: {refusal.message}")
+        self.refusal_count += 1
+        self._channel = None
+        self.call_later(0.3, lambda: self._channel or self.repeat_command())
+
+    def _accept_tokens(self, token_ids, position, status):
+        self._received += token_ids
+        self.token_count += len(token_ids)
+        check_promise(position == len(self._received), "P1: a token was repeated or skipped")
+        check_promise(self._received == self._expected[:position], "P1: a token is wrong")
+        if token_ids:
+            gap_s = self.engine.now - (self._token_at or self.engine.now)
+            check_promise(gap_s < PROMISED_STALL_S or self._is_paused, "P5: a silent stall")
+            self.max_gap_s, self._token_at = max(self.max_gap_s, gap_s), self.engine.now
+            self._is_paused = False
+        self._is_paused |= status.pause_reason is not None
+        if status.finish_reason:
+            is_cancelled = status.finish_reason == "cancelled"
+            is_complete = self._received == self._expected
+            is_justified = self._command_type is FinishSession if is_cancelled else is_complete
+            check_promise(is_justified, "P1: a session ended early")
+            self._end_turn()
+        elif self._command_type in (OpenSession, GetSession):
+            self._interrupt_randomly()
+
+    def _interrupt_randomly(self):
+        action = self._rng.choices([None, "cancel", "delete", "disconnect"], [300, 1, 1, 3])[0]
+        if action == "cancel":
+            self._send_session_command(FinishSession, "cancelled")
+        elif action == "delete":
+            self._send_session_command(DeleteSession)
+        elif action == "disconnect":
+            self._close_channel()
+            self._send_event(GatewayDisconnected(self._index))
+            self.call_later(self._rng.uniform(0, 1.5), self._send_session_command, GetSession, True)

@@ -1,0 +1,69 @@
+import pytest
+from msgspec.structs import replace
+
+from splitserve.coordinator.commit_queue import CommitQueue
+from splitserve.worker.kv_cache import KvCache
+from splitserve.worker.membership import Membership
+from tests.simulation.engine import ViolationError
+from tests.simulation.scenarios import run_seed
+
+SEED_COUNT = 300
+SEEDS_PER_TEST = 25
+
+
+@pytest.mark.parametrize("first_seed", range(0, SEED_COUNT, SEEDS_PER_TEST))
+def test_promises_hold_under_random_faults(first_seed):
+    for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
+        try:
+            world = run_seed(seed)
+        except Exception as error:
+            error.add_note(f"seed {seed}")
+            raise
+        assert world.leader.core.get_status().state != "unavailable"
+
+
+def test_a_seed_determines_the_whole_run():
+    first, second = run_seed(1), run_seed(1)
+    assert first.log.sessions
+    assert (first.log.sessions, first.engine.now) == (second.log.sessions, second.engine.now)
+
+
+def remove_peer_fencing(monkeypatch):
+    def find_any_sender(self, origin):
+        return find_sender(self, origin) or next(iter(self.peers.values()), None)
+
+    find_sender = Membership.find_sender
+    monkeypatch.setattr(Membership, "find_sender", find_any_sender)
+
+
+def remove_generation_check(monkeypatch):
+    def write_any_generation(self, payload):
+        for header in payload.headers:
+            self.table.assign_header(header)
+        ranges = [
+            replace(item, generation=self.table.get_generation(item.block))
+            for item in payload.ranges
+        ]
+        write_payload(self, replace(payload, ranges=ranges))
+
+    write_payload = KvCache.write_payload
+    monkeypatch.setattr(KvCache, "write_payload", write_any_generation)
+
+
+def remove_log_before_send(monkeypatch):
+    monkeypatch.setattr(CommitQueue, "run_after_commit", lambda q, a: q._actions.append((0, a)))
+
+
+@pytest.mark.parametrize(
+    ("remove_safeguard", "violation"),
+    [
+        (remove_peer_fencing, "P1: a token is wrong"),
+        (remove_generation_check, "P1: a token is wrong"),
+        (remove_log_before_send, "P2: .* before it was logged"),
+    ],
+)
+def test_simulation_fails_without_a_safeguard(monkeypatch, remove_safeguard, violation):
+    remove_safeguard(monkeypatch)
+    with pytest.raises(ViolationError, match=violation):
+        for seed in range(SEED_COUNT):
+            run_seed(seed)

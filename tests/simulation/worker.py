@@ -1,0 +1,101 @@
+"""Runs the production worker core on a hash device."""
+
+from msgspec.structs import replace
+
+from splitserve.rpc.worker_messages import Configure, Step, StepResult
+from splitserve.worker.core import TICK_INTERVAL_S, WorkerCore
+from splitserve.worker.interface import RunResult
+from splitserve.worker.membership import Origin
+from splitserve.worker.peer_messages import KvAppend, KvReadReply
+from tests.simulation.engine import Process
+from tests.simulation.model import HashDevice, create_layout
+
+
+def alter_message(message):
+    """Change the data of a fenced worker's message, so that using it gives a wrong token."""
+
+    def flip_bits(data):
+        return bytes(byte ^ (index % 4 == 0) for index, byte in enumerate(data))
+
+    match message:
+        case Step():
+            return replace(message, inputs=flip_bits(message.inputs))
+        case StepResult():
+            return replace(message, outputs=flip_bits(message.outputs))
+        case KvAppend() | KvReadReply():
+            payload = replace(message.payload, data=flip_bits(message.payload.data))
+            return replace(message, payload=payload)
+    return message
+
+
+class SimulatedWorker(Process):
+    def __init__(self, world, worker_id):
+        super().__init__(world.engine, f"worker-{worker_id}")
+        self.world = world
+        self.worker_id = worker_id
+        self.incarnation = world.rng.getrandbits(63)
+        self.device = HashDevice(world.placement.block_count)
+        self.core = WorkerCore(self.incarnation, self.device, self)
+        self.connection = None
+        self.shard = None
+        self.slow_until = 0.0
+        self.busy_until = 0.0
+        self._pool_handle = None
+        self._configuration = None  # Tracked apart from the core's, to judge the core's fencing.
+        self.call_repeatedly(TICK_INTERVAL_S, lambda: self.core.handle_tick(self.engine.now))
+
+    @property
+    def origin(self):
+        return Origin(self.incarnation, self.core.membership.configuration.epoch)
+
+    def assign_slot(self, slot):
+        handle = slot and f"{slot.group}.{slot.shard}"
+        if handle != self._pool_handle:
+            self._pool_handle, self.shard = handle, slot and slot.shard
+            self.core.detach_pool()
+            if slot:
+                layout = create_layout(self.world.placement.block_count)
+                self.core.attach_empty_pool(handle, layout, self.engine.now)
+
+    def receive_control_message(self, connection, message):
+        if connection is not self.connection:
+            return
+        known = self._configuration
+        if isinstance(message, Configure) and (not known or message.version > known.version):
+            self._configuration = message
+        self.core.handle_control_message(message, self.engine.now)
+
+    def receive_peer_message(self, message, origin):
+        members = self._configuration.members if self._configuration else []
+        join_epochs = {member.incarnation: member.join_epoch for member in members}
+        if origin.epoch < join_epochs.get(origin.incarnation, origin.epoch + 1):
+            message = alter_message(message)
+        self.core.handle_peer_message(message, origin, self.engine.now)
+
+    # The core's effects
+
+    def send_to_coordinator(self, message):
+        if connection := self.connection:
+            receiver = connection.coordinator
+            self.world.network.send_message(
+                self, receiver, receiver.receive_worker_message, connection, message, self.origin
+            )
+
+    def send_to_peer(self, worker_id, message):
+        peer = self.world.workers[worker_id]
+        self.world.network.send_message(self, peer, peer.receive_peer_message, message, self.origin)
+        return peer.is_alive
+
+    def submit_run(self, graph, batch, layer_count):
+        now, handle, shard = self.engine.now, self._pool_handle, self.shard
+        duration_s = (0.008 + 0.0002 * len(batch.positions)) * (10 if now < self.slow_until else 1)
+        self.busy_until = max(now, self.busy_until) + duration_s
+
+        def finish_run():
+            # The server replaces a pool only when the device is idle.
+            is_same_pool = handle == self._pool_handle
+            device = self.device if is_same_pool else HashDevice(self.world.placement.block_count)
+            outputs = device.run_shard(shard, shard == self.world.shard_count - 1, batch)
+            self.core.handle_run_result(RunResult(outputs, duration_s), self.engine.now)
+
+        self.call_later(self.busy_until - now, finish_run)
