@@ -93,20 +93,20 @@ class AsyncClient:
         await self._http.close()
 
     def stream_completion(
-        self, prompt: str | Sequence[int], **parameters: Any
+        self, /, prompt: str | Sequence[int], **parameters: Any
     ) -> AsyncGenerator[Output]:
         return self._stream_session("/v1/completions", {"prompt": prompt, **parameters})
 
-    def stream_chat(self, messages: Sequence[Json], **parameters: Any) -> AsyncGenerator[Output]:
+    def stream_chat(self, /, messages: Sequence[Json], **parameters: Any) -> AsyncGenerator[Output]:
         return self._stream_session("/v1/chat/completions", {"messages": messages, **parameters})
 
     def resume_stream(self, session_id: str, after: int = 0) -> AsyncGenerator[Output]:
         return self._stream_session(_get_stream_path(session_id, after), None)
 
-    async def complete_prompt(self, prompt: str | Sequence[int], **parameters: Any) -> Output:
+    async def complete_prompt(self, /, prompt: str | Sequence[int], **parameters: Any) -> Output:
         return await _join_outputs(self.stream_completion(prompt, **parameters))
 
-    async def complete_chat(self, messages: Sequence[Json], **parameters: Any) -> Output:
+    async def complete_chat(self, /, messages: Sequence[Json], **parameters: Any) -> Output:
         return await _join_outputs(self.stream_chat(messages, **parameters))
 
     async def get_session(self, session_id: str) -> Json:
@@ -261,6 +261,11 @@ async def _join_outputs(stream: AsyncGenerator[Output]) -> Output:
     )
 
 
+async def _advance_stream(stream: AsyncGenerator[Output]) -> Output | None:
+    # An abandoned stream is closed by the event loop of the thread that first called `anext`.
+    return await anext(stream, None)
+
+
 def _wrap_call(
     method: Callable[Concatenate[AsyncClient, P], Awaitable[T]],
 ) -> Callable[Concatenate["Client", P], T]:
@@ -274,9 +279,8 @@ def _wrap_stream(
     method: Callable[Concatenate[AsyncClient, P], AsyncGenerator[Output]],
 ) -> Callable[Concatenate["Client", P], Generator[Output]]:
     def read_stream(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> Generator[Output]:
-        # When the last reference to `stream` is dropped, its event loop closes it.
         stream = method(client._async_client, *args, **kwargs)
-        while (output := client._run_in_loop(anext(stream, None))) is not None:
+        while (output := client._run_in_loop(_advance_stream(stream))) is not None:
             yield output
 
     return read_stream

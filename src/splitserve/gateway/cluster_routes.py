@@ -62,9 +62,9 @@ class ClusterRoutes:
 
     async def check_health(self) -> Response:
         # This route needs no key, so it does not name nodes or models.
-        outage = self._pool.get_outage()
-        status = self._pool.last_active.status if self._pool.last_active else None
-        if outage or status is None or status.state == "unavailable":
+        status = self._pool.get_status()
+        if status is None or status.state == "unavailable":
+            outage = self._pool.get_outage()
             code = outage.code if outage else "redundancy_exhausted"
             raise ApiError(503, code, "new sessions cannot be served; /status has the reason")
         return JsonResponse({"state": status.state})

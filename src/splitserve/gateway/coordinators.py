@@ -15,6 +15,7 @@ from splitserve.rpc.frame import Envelope
 from splitserve.rpc.session_messages import (
     Accepted,
     Announcement,
+    ClusterStatus,
     FromGateway,
     Refused,
     SessionSnapshot,
@@ -82,6 +83,10 @@ class CoordinatorPool:
                 await asyncio.sleep(TICK_S)
                 # A longer interval is this process's own pause, and says nothing about its peers.
                 self._advance_time(min(time.monotonic() - start_time, 2 * TICK_S))
+
+    def get_status(self) -> ClusterStatus | None:
+        """Return None unless a coordinator is active."""
+        return self._peers[self._active].announcement.status if self._active else None
 
     def get_log_leader(self) -> str | None:
         peers = sorted(self._peers.items(), key=lambda item: item[0] is not self._active)

@@ -47,8 +47,7 @@ class Metrics(Collector):
         self.registry.register(self)
 
     def collect(self) -> Iterator[Metric]:
-        announcement = None if self._pool.get_outage() else self._pool.last_active
-        status = announcement.status if announcement else None
+        status = self._pool.get_status()
         states = GaugeMetricFamily(PREFIX + "state", "1 for the current state.", labels=["state"])
         for state in ("healthy", "degraded", "unavailable"):
             states.add_metric([state], state == (status.state if status else "unavailable"))

@@ -120,9 +120,12 @@ class Gateway:
 def _create_listener(host: str, port: int) -> socket.socket:
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
-        return socket.create_server((host, port), family=family)
+        listener = socket.create_server((host, port), family=family)
     except OSError as error:
         raise UserError(f"cannot listen on {format_address(host, port)}: {error}") from None
+    # Connections inherit this. Nagle's algorithm would hold a token back for up to 40 ms.
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return listener
 
 
 def _create_app(settings: GatewaySettings, pool: CoordinatorPool, tokenizer: Tokenizer) -> FastAPI:

@@ -1,6 +1,7 @@
 """A gateway's copy of one session's committed tokens, kept current across failovers."""
 
 import asyncio
+import time
 
 from splitserve.gateway.coordinators import Command, CoordinatorPool, Exchange, Reply
 from splitserve.gateway.errors import ApiError
@@ -16,6 +17,8 @@ from splitserve.rpc.session_messages import (
 )
 
 RESUBSCRIBE_DELAY_S = 0.25
+SNAPSHOT_TIMEOUT_S = 5.0
+STATUS_CHECK_INTERVAL_S = 0.5
 
 
 class Subscription(Exchange):
@@ -47,8 +50,14 @@ class Subscription(Exchange):
         pool.send_exchange(self)
 
     async def wait_for_snapshot(self) -> SessionSnapshot:
+        deadline = time.monotonic() + SNAPSHOT_TIMEOUT_S
         while self._snapshot is None:
-            await self.wait_for_change()
+            # A coordinator holds a resumed subscription until the log has a quorum again. This
+            # client has no response headers yet, so it needs an error instead of silence.
+            status = self._pool.get_status()
+            if status and status.state == "unavailable" and time.monotonic() >= deadline:
+                raise ApiError(503, "redundancy_exhausted", status.reason or "no log quorum")
+            await self.wait_for_change(STATUS_CHECK_INTERVAL_S)
         return self._snapshot
 
     async def wait_for_change(self, timeout_s: float | None = None) -> None:
@@ -105,8 +114,8 @@ class Subscription(Exchange):
         if self._snapshot is None:
             if is_expired:
                 self._fail_reader(error)
-        elif self._snapshot.pause_reason != error.code:
-            self._snapshot.pause_reason = error.code
+        elif self._snapshot.pause_reason != error.message:
+            self._snapshot.pause_reason = error.message
             self._changed.set()
 
     def _handle_first_snapshot(self, snapshot: SessionSnapshot) -> None:
@@ -118,7 +127,7 @@ class Subscription(Exchange):
 
     def _handle_refusal(self, error: ApiError) -> None:
         if self._snapshot is not None and error.is_retryable:
-            self._snapshot.pause_reason = error.code  # An open stream outlives any outage.
+            self._snapshot.pause_reason = error.message  # An open stream outlives any outage.
             self._schedule_retry()
         else:
             self.close(unsubscribe=False)
