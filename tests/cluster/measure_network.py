@@ -1,4 +1,4 @@
-"""Compares the proxy with an ideal switch: `python -m tests.cluster.measure_network PROCESSES`."""
+"""Compares the proxy with an ideal switch: `python -m tests.cluster.measure_network RELAYS`."""
 
 import multiprocessing
 import random
@@ -73,7 +73,7 @@ def measure_activation_delays(flows):
 
 
 def main():
-    with NetworkFixture(WORKER_COUNT, process_count=int(sys.argv[1])) as nodes:
+    with NetworkFixture(WORKER_COUNT, relay_count=int(sys.argv[1])) as nodes:
         flows = {}
         for sender in range(WORKER_COUNT):
             nodes.network.set_link_rate(sender, 8 * BYTES_PER_SECOND)

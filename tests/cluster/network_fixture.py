@@ -5,9 +5,9 @@ import socket
 import subprocess
 import sys
 
+from splitserve.cluster.acceptor import Route
 from splitserve.cluster.network import Network
 from splitserve.cluster.ports import HOST
-from splitserve.cluster.proxy import Route
 
 SOCKET_TIMEOUT_S = 30
 
@@ -21,14 +21,14 @@ while socket.recv_fds(channel, 1, 1)[0]:
 
 
 class NetworkFixture(contextlib.ExitStack):
-    def __init__(self, node_count: int, process_count: int) -> None:
+    def __init__(self, node_count: int, relay_count: int) -> None:
         super().__init__()
         self.servers = [self._create_server() for _ in range(node_count)]
         self.routes = [
             Route(self._create_server(), node, server.getsockname()[1])
             for node, server in enumerate(self.servers)
         ]
-        self.network = Network(node_count, self.routes, process_count)
+        self.network = Network(node_count, self.routes, relay_count)
         self.callback(self.network.close)
         self._channels = [self._start_owner(node) for node in range(node_count)]
 

@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 name, port = sys.argv[1:]
-if name == os.environ.get("FAILING_NODE"):
+if name.partition("-")[0] == os.environ.get("FAILING_ROLE"):
     sys.exit("stand-in failure")
 subprocess.Popen(["sleep", "600"])
 with socket.create_server(("127.0.0.1", int(port))) as server:

@@ -1,5 +1,6 @@
 import contextlib
 import os
+import re
 import select
 import signal
 import socket
@@ -198,8 +199,8 @@ def test_no_process_outlives_the_launcher_and_the_cluster_resumes(tmp_path, sign
 
 
 def test_start_up_failure_names_the_node_and_leaves_the_directory_usable(tmp_path):
-    error = get_launcher_error(tmp_path, "--shards", "1", FAILING_NODE="gateway-1")
-    assert "gateway-1 exited with code 1" in error
+    error = get_launcher_error(tmp_path, "--shards", "1", FAILING_ROLE="gateway")
+    assert re.search(r"gateway-[01] exited with code 1", error)
     assert "stand-in failure" in error
     assert not (tmp_path / "cluster.json").exists()
     with start_launcher(tmp_path, "--shards", "2"):

@@ -16,11 +16,11 @@ from tests.cluster.network_fixture import NetworkFixture, receive_bytes
 SILENCE_S = 0.2
 
 
-@pytest.fixture(params=[1, 3], ids=["one_proxy", "three_proxies"])
+@pytest.fixture(params=[1, 3], ids=["one_relay", "three_relays"])
 def nodes(request):
     with NetworkFixture(3, request.param) as fixture:
         yield fixture
-        fixture.network.check_proxies()
+        fixture.network.check_processes()
 
 
 def assert_delivered(sender, receiver):
@@ -70,7 +70,7 @@ def test_bytes_and_half_close_are_relayed(nodes):
 
 @pytest.mark.parametrize("direction", Direction)
 def test_all_connections_of_a_node_share_its_cap(nodes, direction):
-    # Node 0 opens one connection and accepts the other, so different proxies relay them.
+    # Node 0 opens one connection and accepts the other.
     pairs = [nodes.connect_nodes(0, 1), nodes.connect_nodes(2, 0)[::-1]]
     if direction == Direction.INGRESS:
         pairs = [pair[::-1] for pair in pairs]

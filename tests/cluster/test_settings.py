@@ -36,7 +36,12 @@ def test_model_without_a_profile_is_not_emulated():
 
 @pytest.mark.parametrize(
     ("options", "message"),
-    [({"profile": "fast"}, "unknown --profile 'fast'"), ({"shards": 13}, "--shards 13 exceeds")],
+    [
+        ({"profile": "fast"}, "unknown --profile 'fast'"),
+        ({"shards": 13}, "--shards 13 exceeds"),
+        ({"api_key": [""]}, "--api-key must not be empty"),
+        ({"admin_key": "two words"}, "--admin-key must not"),
+    ],
 )
 def test_invalid_options_are_refused(options, message):
     with pytest.raises(UserError, match=message):

@@ -44,11 +44,16 @@ def run_cluster(
     ] = None,
     threads: Annotated[int | None, Option(min=1, help="Compute threads per worker.")] = None,
     ctx_size: Annotated[int | None, Option(min=1, help="Context length in tokens.")] = None,
-    api_key: Annotated[list[str] | None, Option(help="An accepted API key. Repeatable.")] = None,
-    admin_key: Annotated[str | None, Option(help="The key of the /admin routes.")] = None,
-    retention: Annotated[float | None, Option(help="Seconds to keep a session.")] = None,
+    api_key: Annotated[
+        list[str] | None,
+        Option(envvar="SPLITSERVE_API_KEYS", help="An accepted API key. Repeatable."),
+    ] = None,
+    admin_key: Annotated[
+        str | None, Option(envvar="SPLITSERVE_ADMIN_KEY", help="The key of the /admin routes.")
+    ] = None,
+    retention: Annotated[float | None, Option(min=1, help="Seconds to keep a session.")] = None,
     eviction_timeout: Annotated[
-        float | None, Option(help="Seconds of silence before a worker is evicted.")
+        float | None, Option(min=1, help="Seconds of silence before a worker is evicted.")
     ] = None,
     stop_on_eof: Annotated[
         bool, Option("--stop-on-eof", help="Stop when standard input closes. For parent programs.")
@@ -71,7 +76,7 @@ def run_cluster(
         worker_memory=None if worker_memory is None else parse_size(worker_memory),
         threads=threads,
         ctx_size=ctx_size,
-        api_key=api_key or None,
+        api_key=",".join(api_key).split(",") if api_key else None,
         admin_key=admin_key,
         retention=retention,
         eviction_timeout=eviction_timeout,

@@ -4,6 +4,7 @@ import ctypes
 import heapq
 import itertools
 import select
+import socket
 import time
 from collections.abc import Callable
 from typing import NoReturn
@@ -19,18 +20,20 @@ class EventLoop:
         self._timers: list[tuple[float, int, Callable[[], None]]] = []
         self._timer_ids = itertools.count()
 
-    def watch_descriptor(self, descriptor: int, events: int, handler: Callable[[], None]) -> None:
-        """Call `handler` on the epoll `events`, in place of any earlier registration."""
-        if descriptor in self._handlers:
-            self._epoll.modify(descriptor, events)
-        else:
+    def watch_socket(self, target: socket.socket, events: int, handler: Callable[[], None]) -> None:
+        """Call `handler` on the epoll `events`. A socket keeps its handler until `events` is 0."""
+        descriptor = target.fileno()
+        if not events:
+            self.unwatch_socket(target)
+        elif descriptor not in self._handlers:
             self._epoll.register(descriptor, events)
-        self._handlers[descriptor] = handler
+            self._handlers[descriptor] = handler
 
-    def unwatch_descriptor(self, descriptor: int) -> None:
-        self._epoll.unregister(descriptor)
-        del self._handlers[descriptor]
-        self._pending_events.pop(descriptor, None)  # A new socket may reuse the number at once.
+    def unwatch_socket(self, target: socket.socket) -> None:
+        descriptor = target.fileno()
+        if self._handlers.pop(descriptor, None):
+            self._epoll.unregister(descriptor)
+            self._pending_events.pop(descriptor, None)  # A new socket may reuse the number at once.
 
     def call_at(self, due_at: float, callback: Callable[[], None]) -> None:
         """Call `callback` at the monotonic time `due_at`, never earlier."""

@@ -14,6 +14,7 @@ from typing import Any, NoReturn
 
 import aiohttp
 
+from splitserve.cluster.acceptor import Route
 from splitserve.cluster.directory import lock_directory, prepare_directory, write_json
 from splitserve.cluster.injector import FaultInjector
 from splitserve.cluster.network import Network
@@ -21,9 +22,8 @@ from splitserve.cluster.paths import ClusterPaths
 from splitserve.cluster.ports import PortReservations
 from splitserve.cluster.processes import ProcessTable, wait_for_exit
 from splitserve.cluster.profiles import count_cores
-from splitserve.cluster.proxy import Route
 from splitserve.cluster.settings import ClusterOptions
-from splitserve.cluster.topology import Role, Topology, build_command
+from splitserve.cluster.topology import Role, Topology, build_command, build_environment
 from splitserve.errors import UserError
 from splitserve.tokenlog.install import find_etcd
 
@@ -35,14 +35,6 @@ _STATUS_TIMEOUT_S = 2.0
 _LOG_TAIL_LINES = 20
 _WARM_UP_NAME = "kernel-compiler"
 _WARM_UP_CODE = "from splitserve.tensor.cpu import CpuDevice; CpuDevice(2**26, 1).run_self_test()"
-# Each of these libraries would start one thread per core in every node.
-_NODE_ENVIRONMENT = {
-    "OMP_NUM_THREADS": "1",
-    "OPENBLAS_NUM_THREADS": "1",
-    "MKL_NUM_THREADS": "1",
-    "RAYON_NUM_THREADS": "1",
-    "TOKENIZERS_PARALLELISM": "false",
-}
 
 
 class Launcher:
@@ -71,7 +63,7 @@ class Launcher:
                 logger.info("serving at %s", " and ".join(self._topology.get_gateway_urls()))
                 while True:
                     await asyncio.sleep(_POLL_INTERVAL_S)
-                    self._network.check_proxies()
+                    self._network.check_processes()
                     self._reap_nodes()
             finally:
                 server.close()
@@ -100,7 +92,8 @@ class Launcher:
     def _start_process(self, name: str, command: list[str]) -> int:
         log_file = self._paths.get_log_file(name)
         log_file.parent.mkdir(mode=0o700, exist_ok=True)
-        return self._processes.start_process(name, command, _NODE_ENVIRONMENT, log_file)
+        environment = build_environment(self._topology.settings)
+        return self._processes.start_process(name, command, environment, log_file)
 
     async def _start_nodes(self) -> None:
         logger.info("starting %d nodes in %s", len(self._indices), self._paths.root)
@@ -120,7 +113,7 @@ class Launcher:
 
     def _check_startup(self) -> list[str]:
         """Raise UserError if a process has failed. Return the names of those that have finished."""
-        self._network.check_proxies()
+        self._network.check_processes()
         exit_codes = self._processes.reap_processes()
         for name, exit_code in exit_codes.items():
             if exit_code or name in self._indices:
@@ -216,9 +209,10 @@ def _start_network(topology: Topology, reservations: PortReservations) -> Networ
         for port in node.ports
         if port.advertised != port.listen
     ]
-    # Queueing inside a proxy would distort the timing of capped links, so they get more processes.
-    cores_per_proxy = 2 if topology.settings.link_bits_per_second else 8
-    return Network(len(topology.nodes), routes, max(count_cores() // cores_per_proxy, 1))
+    # Queueing inside a relay would distort the timing of capped links, so they get more relays.
+    cores_per_relay = 4 if topology.settings.link_bits_per_second else 8
+    relay_count = min(max(count_cores() // cores_per_relay, 1), len(topology.nodes))
+    return Network(len(topology.nodes), routes, relay_count)
 
 
 async def _fetch_status(http: aiohttp.ClientSession, gateway_url: str) -> dict[str, Any]:

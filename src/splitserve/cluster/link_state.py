@@ -1,4 +1,4 @@
-"""The state of the emulated network, in memory shared by the launcher and the proxies."""
+"""The state of the emulated network, in memory shared by the launcher and the proxy."""
 
 import fcntl
 import mmap
@@ -15,7 +15,7 @@ class Direction(IntEnum):
 
 
 class LinkState:
-    """Tables indexed by node. The proxies write the link clocks and the launcher writes the rest.
+    """Tables indexed by node. The relays write the link clocks and the launcher writes the rest.
 
     `external_index` stands for every process that is not a node.
     """
@@ -60,7 +60,7 @@ class LinkState:
         if not rate:
             return ready_at, ready_at
         index = 2 * node + direction
-        # One record lock per clock, so a preempted proxy delays only the users of this link.
+        # One record lock per clock, so a preempted relay delays only the users of this link.
         fcntl.lockf(self.descriptor, fcntl.LOCK_EX, 1, index)
         start = max(ready_at, self._idle_at[index])
         self._idle_at[index] = end = start + byte_count / rate

@@ -1,27 +1,34 @@
-"""The launcher's side of the emulated network: starts the proxies and changes the link state."""
+"""The launcher's side of the emulated network: starts the proxy and changes the link state."""
 
 import contextlib
 import json
 import os
+import resource
+import socket
 import subprocess
 import sys
 from collections.abc import Collection, Sequence
 
+from splitserve.cluster.acceptor import Route
 from splitserve.cluster.link_state import LinkState
-from splitserve.cluster.proxy import Route
 from splitserve.errors import UserError
 
 _LISTEN_BACKLOG = 1024
 
 
 class Network:
-    def __init__(self, node_count: int, routes: Sequence[Route], process_count: int) -> None:
-        """Divide `routes` among at most `process_count` proxy processes."""
+    """The proxy is one acceptor process and `relay_count` relay processes."""
+
+    def __init__(self, node_count: int, routes: Sequence[Route], relay_count: int) -> None:
+        self._node_count = node_count
         self._links = LinkState(os.memfd_create("splitserve-links"), node_count)
-        self._proxies = [
-            self._start_proxy(node_count, routes[index::process_count])
-            for index in range(min(process_count, len(routes)))
-        ]
+        self._channels: dict[subprocess.Popen[bytes], socket.socket] = {}
+        for route in routes:
+            route.listener.listen(_LISTEN_BACKLOG)
+        relays = [self._start_process("relay").fileno() for _ in range(relay_count)]
+        listeners = [route.listener.fileno() for route in routes]
+        rows = [(route.listener.fileno(), route.node, route.target_port) for route in routes]
+        self._start_process("acceptor", arguments=[relays, rows], descriptors=relays + listeners)
 
     def set_link_rate(self, node: int, bits_per_second: float) -> None:
         self._links.bytes_per_second[node] = bits_per_second / 8
@@ -29,7 +36,7 @@ class Network:
     def set_process_group(self, node: int, process_group: int) -> None:
         """Attribute the sockets of `process_group` to `node`. Zero closes its connections."""
         self._links.process_groups[node] = process_group
-        self._notify_proxies()
+        self._notify_processes()
 
     def set_faults(
         self,
@@ -38,36 +45,40 @@ class Network:
         corrupted: Collection[int] = (),
     ) -> None:
         self._links.set_faults(isolated, cut_links, corrupted)
-        self._notify_proxies()
+        self._notify_processes()
 
-    def check_proxies(self) -> None:
-        for proxy in self._proxies:
-            if proxy.poll() is not None:
-                raise UserError(f"proxy process {proxy.pid} exited with code {proxy.returncode}")
+    def check_processes(self) -> None:
+        for process in self._channels:
+            if (exit_code := process.poll()) is not None:
+                raise UserError(f"proxy process {process.pid} exited with code {exit_code}")
 
     def close(self) -> None:
-        for proxy in self._proxies:
-            proxy.kill()
-        for proxy in self._proxies:
-            proxy.communicate()
+        for process, channel in reversed(self._channels.items()):  # The acceptor needs the relays.
+            process.kill()
+            process.wait()
+            channel.close()
         os.close(self._links.descriptor)
 
-    def _start_proxy(self, node_count: int, routes: Sequence[Route]) -> subprocess.Popen[bytes]:
-        for route in routes:
-            route.listener.listen(_LISTEN_BACKLOG)
-        rows = [(route.listener.fileno(), route.node, route.target_port) for route in routes]
-        configuration = json.dumps([self._links.descriptor, node_count, rows])
-        return subprocess.Popen(
-            [sys.executable, "-m", "splitserve.cluster.proxy", configuration],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.DEVNULL,
-            bufsize=0,
-            pass_fds=[self._links.descriptor, *(route.listener.fileno() for route in routes)],
-            start_new_session=True,
-        )
+    def _start_process(
+        self, module: str, arguments: Sequence[object] = (), descriptors: Sequence[int] = ()
+    ) -> socket.socket:
+        """Return the channel to the new process, which exits when that channel closes."""
+        configuration = json.dumps([self._links.descriptor, self._node_count, *arguments])
+        channel, child_channel = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with child_channel:
+            process = subprocess.Popen(
+                [sys.executable, "-m", f"{__package__}.{module}", configuration],
+                stdin=child_channel.fileno(),
+                stdout=subprocess.DEVNULL,
+                pass_fds=[self._links.descriptor, *descriptors],
+                start_new_session=True,
+            )
+        _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.prlimit(process.pid, resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+        self._channels[process] = channel
+        return channel
 
-    def _notify_proxies(self) -> None:
-        for proxy in self._proxies:
-            assert proxy.stdin is not None
-            with contextlib.suppress(BrokenPipeError):  # `check_proxies` reports the exit.
-                proxy.stdin.write(b"\n")
+    def _notify_processes(self) -> None:
+        for channel in self._channels.values():
+            with contextlib.suppress(ConnectionError):  # `check_processes` reports the exit.
+                channel.send(b"\n")

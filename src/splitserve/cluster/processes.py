@@ -12,6 +12,7 @@ from pathlib import Path
 
 import psutil
 
+from splitserve.cluster.socket_owner import list_processes
 from splitserve.cluster.watchdog import signal_group
 
 _STOP_TIMEOUT_S = 2.0
@@ -88,9 +89,9 @@ async def wait_for_exit(process_group: int) -> None:
 
 def _has_live_process(process_groups: Collection[int]) -> bool:
     # Signal 0 would also count zombies, which a container without an init process never reaps.
-    for pid in psutil.pids():
-        with contextlib.suppress(ProcessLookupError, psutil.NoSuchProcess):
-            if os.getpgid(pid) in process_groups:
+    for pid, process_group in list_processes():
+        if process_group in process_groups:
+            with contextlib.suppress(psutil.NoSuchProcess):
                 process = psutil.Process(pid)
                 if process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
                     return True

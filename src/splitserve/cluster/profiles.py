@@ -8,7 +8,6 @@ import psutil
 
 from splitserve.model.loader import Model
 
-_BLOCK_SIZE = 256
 _TARGET_KV_TOKENS = 2**18
 _WEIGHT_MARGIN = 1.1
 
@@ -61,13 +60,13 @@ def derive_profile(
     shard_layer_count = math.ceil(layer_count / shard_count)
     # The first and last shards are the largest: they hold the embedding and the output matrix.
     shards = [
-        model.build_shard(range(start, start + shard_layer_count), 1, _BLOCK_SIZE)
+        model.build_shard(range(start, start + shard_layer_count), block_count=1)
         for start in (0, layer_count - shard_layer_count)
     ]
     weight_bytes = int(_WEIGHT_MARGIN * max(shard.weight_bytes for shard in shards))
-    token_bytes = shards[0].kv_layout.token_bytes
+    block = shards[0].kv_layout
     free_bytes = psutil.virtual_memory().total // 2 // worker_count - weight_bytes
-    minimum_kv_bytes = (context_length + 4 * _BLOCK_SIZE) * token_bytes
-    kv_bytes = max(min(_TARGET_KV_TOKENS * token_bytes, free_bytes), minimum_kv_bytes)
+    minimum_kv_bytes = context_length * block.token_bytes + 2 * block.total_bytes
+    kv_bytes = max(min(_TARGET_KV_TOKENS * block.token_bytes, free_bytes), minimum_kv_bytes)
     thread_count = min(max(count_cores() // worker_count, 1), 8)
     return Profile(spec, weight_bytes + kv_bytes, thread_count)

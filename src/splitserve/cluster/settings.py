@@ -10,6 +10,7 @@ from splitserve.model.loader import load_model
 
 _DEFAULT_SHARD_COUNT = 6
 _DEFAULT_PORT = 8080
+_DEFAULT_CONTEXT_LENGTH = 8192
 _SECRET_OPTIONS = ("api_key", "admin_key")
 
 
@@ -30,6 +31,11 @@ class ClusterOptions(msgspec.Struct, frozen=True, kw_only=True):
     admin_key: str | None = None
     retention: float | None = None
     eviction_timeout: float | None = None
+
+    def __post_init__(self) -> None:
+        for flag, keys in (("--api-key", self.api_key or []), ("--admin-key", [self.admin_key])):
+            if any(key is not None and key.split() != [key] for key in keys):
+                raise UserError(f"{flag} must not be empty or contain whitespace")
 
 
 class ClusterSettings(ClusterOptions, frozen=True, kw_only=True):
@@ -63,8 +69,9 @@ def resolve_settings(options: ClusterOptions) -> ClusterSettings:
     replicas = 1 if options.replicas is None else options.replicas
     groups, spares = options.groups or 1, options.spares or 0
     worker_count = groups * (replicas + 1) * shards + spares
+    context_length = options.ctx_size
     if not profile_name:
-        context_length = options.ctx_size or model.config.context_length
+        context_length = context_length or min(model.config.context_length, _DEFAULT_CONTEXT_LENGTH)
         profile = derive_profile(spec, model, shards, worker_count, context_length)
     return ClusterSettings(
         profile=profile_name,
@@ -76,7 +83,7 @@ def resolve_settings(options: ClusterOptions) -> ClusterSettings:
         port=_DEFAULT_PORT if options.port is None else options.port,
         worker_memory=options.worker_memory or profile.worker_memory,
         threads=options.threads or profile.thread_count,
-        ctx_size=options.ctx_size,
+        ctx_size=context_length,
         api_key=options.api_key,
         admin_key=options.admin_key,
         retention=options.retention,

@@ -3,10 +3,14 @@
 import contextlib
 import os
 import socket
+import stat
 import struct
 import sys
+import time
 from collections.abc import Iterator
 from pathlib import Path
+
+import psutil
 
 from splitserve.cluster.link_state import LinkState
 
@@ -26,26 +30,40 @@ class OwnerResolver:
 
     def __init__(self, links: LinkState) -> None:
         self._links = links
-        self._last_pid = os.getpid()
+        self._inodes: dict[int, set[int]] = {}  # The sockets of each process at its last scan.
+        self._matched_at: dict[int, float] = {}  # When each process was last found to be an owner.
 
     def find_node(self, client: Address, server: Address) -> int | None:
         """Return the index of the node at `client`, or None if it has closed the socket."""
         inode = find_inode(client, server)
         if not inode:
             return None
-        nodes = {group: node for node, group in enumerate(self._links.process_groups) if group}
-        for pid in self._list_pids():
-            with contextlib.suppress(OSError):  # The process has exited.
-                group = os.getpgid(pid)
-                if group in nodes and _has_socket(pid, inode):
-                    self._last_pid = pid
-                    return nodes[group]
+        nodes = self._map_processes_to_nodes()
+        # One scan resolves a whole burst of connections.
+        self._inodes = {pid: self._inodes.get(pid, set()) for pid in nodes}
+        for pid, inodes in self._inodes.items():
+            if inode in inodes:
+                return nodes[pid]
+        # A node that reconnects does so repeatedly, so recent owners come first.
+        for pid in sorted(nodes, key=lambda pid: -self._matched_at.get(pid, 0)):
+            self._inodes[pid] = _list_socket_inodes(pid)
+            if inode in self._inodes[pid]:
+                self._matched_at[pid] = time.monotonic()
+                return nodes[pid]
         return self._links.external_index if find_inode(client, server) else None
 
-    def _list_pids(self) -> Iterator[int]:
-        yield self._last_pid  # A node that reconnects does so repeatedly.
-        with os.scandir("/proc") as entries:
-            yield from (int(entry.name) for entry in entries if entry.name.isdigit())
+    def _map_processes_to_nodes(self) -> dict[int, int]:
+        groups = {group: node for node, group in enumerate(self._links.process_groups) if group}
+        return {pid: groups[group] for pid, group in list_processes() if group in groups}
+
+
+def list_processes() -> Iterator[tuple[int, int]]:
+    """Yield the pid and the process group of every process."""
+    for pid in psutil.pids():
+        try:
+            yield pid, os.getpgid(pid)
+        except ProcessLookupError:
+            continue
 
 
 def find_inode(local: Address, remote: Address) -> int:
@@ -83,11 +101,12 @@ def scan_inode(local: Address, remote: Address) -> int:
         return next((int(row[9]) for row in map(str.split, table) if row[1:3] == expected), 0)
 
 
-def _has_socket(pid: int, inode: int) -> bool:
-    target = f"socket:[{inode}]"
-    with os.scandir(f"/proc/{pid}/fd") as entries:
+def _list_socket_inodes(pid: int) -> set[int]:
+    inodes = set()
+    # The process may exit, or close a descriptor, during the scan.
+    with contextlib.suppress(OSError), os.scandir(f"/proc/{pid}/fd") as entries:
         for entry in entries:
-            with contextlib.suppress(FileNotFoundError):  # Closed since it was listed.
-                if os.readlink(entry.path) == target:  # noqa: PTH115
-                    return True
-    return False
+            with contextlib.suppress(FileNotFoundError):
+                if stat.S_ISSOCK(entry.stat().st_mode):
+                    inodes.add(entry.stat().st_ino)
+    return inodes

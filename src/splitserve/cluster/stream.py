@@ -4,8 +4,10 @@ import math
 import random
 import select
 import socket
+import struct
 import time
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
@@ -14,13 +16,19 @@ from splitserve.cluster.link_state import Direction, LinkState
 
 # What one stream may have queued on the links: Linux's transmit queue of 1,000 packets, divided
 # by 25 like the link rate. Two chunks fit, so the link stays busy while the first is delivered.
-WINDOW_BYTES = 60_000
-CHUNK_BYTES = WINDOW_BYTES // 2
+_WINDOW_BYTES = 60_000
+_CHUNK_BYTES = _WINDOW_BYTES // 2
+
+_SO_TIMESTAMP = 29
+_TIMEVAL = struct.Struct("ll")
+_ANCILLARY_BYTES = socket.CMSG_SPACE(_TIMEVAL.size)
+# Covers the relay's wake-up. Older data was held back, and must not claim link time in the past.
+_MAX_AGE_S = 0.0005
 
 
 @dataclass(frozen=True, slots=True)
 class Peer:
-    """A non-blocking socket, and the index of the node at its other end."""
+    """A socket, and the index of the node at its other end."""
 
     connection: socket.socket
     node: int
@@ -33,90 +41,82 @@ class _Chunk:
 
 
 class Stream:
-    """Copies bytes from `sender` to `receiver`. It owns the epoll entry of the sender's socket."""
+    """Copies bytes from `sender` to `receiver`.
 
-    _reverse: "Stream"
+    The opposite stream has its own descriptors, so the sockets close when both streams have ended.
+    """
 
     def __init__(
         self,
         loop: EventLoop,
         links: LinkState,
-        streams: set["Stream"],
         sender: Peer,
         receiver: Peer,
+        handle_close: Callable[["Stream"], None],
     ) -> None:
         self._loop = loop
         self._links = links
-        self._streams = streams
         self._sender = sender
         self._receiver = receiver
+        self._handle_close = handle_close
         self._sender_group = links.process_groups[sender.node]
         self._chunks: deque[_Chunk] = deque()
-        self._queued_bytes = 0
-        self._events = 0
-        self._is_blocked = False  # The receiver's socket buffer is full.
+        self._free_bytes = _WINDOW_BYTES
         self._at_eof = False
-        self._is_finished = False
-
-    @classmethod
-    def connect_peers(
-        cls, loop: EventLoop, links: LinkState, streams: set["Stream"], client: Peer, server: Peer
-    ) -> None:
-        """Start both directions. They are members of `streams` until the connection closes."""
-        forward = cls(loop, links, streams, client, server)
-        backward = cls(loop, links, streams, server, client)
-        forward._reverse, backward._reverse = backward, forward
-        streams.update((forward, backward))
-        forward._update_connection()
+        self._is_closed = False
+        sender.connection.setblocking(False)
+        receiver.connection.setblocking(False)
+        sender.connection.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
 
     def handle_state_change(self) -> None:
-        """Apply a change of the faults or of the running nodes."""
-        if self._links.process_groups[self._sender.node] != self._sender_group:
+        """Start the stream, or apply a change of the faults or of the running nodes."""
+        if self._has_sender_exited():
             # The socket buffer of a killed node would take seconds to drain through the cap.
-            self._discard_input()
-            self._reverse._discard_input()
+            self._chunks.clear()
+            self._at_eof = True
         self._deliver_chunks()
 
-    def _handle_socket_event(self) -> None:
-        if self._reverse._is_blocked:
-            self._reverse._deliver_chunks()
-        if self._can_read():
-            self._read_chunk()
-        self._deliver_chunks()
+    def _has_sender_exited(self) -> bool:
+        if self._sender.node == self._links.external_index:
+            return False
+        process_group = self._links.process_groups[self._sender.node]
+        return process_group == 0 or process_group != self._sender_group
 
     def _is_silenced(self) -> bool:
         return self._links.is_silenced(self._sender.node, self._receiver.node)
 
     def _can_read(self) -> bool:
-        return self._queued_bytes < WINDOW_BYTES and not self._at_eof and not self._is_silenced()
+        return self._free_bytes > 0 and not self._at_eof and not self._is_silenced()
+
+    def _handle_input(self) -> None:
+        if self._can_read():
+            self._read_chunk()
+        self._deliver_chunks()
 
     def _read_chunk(self) -> None:
-        ready_at = time.monotonic()
         try:
-            data = self._sender.connection.recv(min(CHUNK_BYTES, WINDOW_BYTES - self._queued_bytes))
+            data, sent_at = _receive_data(self._sender.connection, self._free_bytes)
         except BlockingIOError:
             return
         except OSError:  # The connection was reset or refused.
-            self._reverse._abort_output()
             data = b""
         if not data:
             self._at_eof = True
             return
-        chunk = _Chunk(_flip_bit(data) if self._links.corrupt_flags[self._sender.node] else data)
+        node = self._sender.node
+        chunk = _Chunk(_flip_bit(data) if self._links.corrupt_flags[node] else data)
         self._chunks.append(chunk)
-        self._queued_bytes += len(data)
-        start, end = self._links.reserve_link(
-            self._sender.node, Direction.EGRESS, ready_at, len(data)
-        )
+        self._free_bytes -= len(data)
+        start, end = self._links.reserve_link(node, Direction.EGRESS, sent_at, len(data))
         # Cut-through: the chunk enters the receiver's FIFO when its first byte leaves the sender.
         # An earlier reservation would make other senders wait behind this sender's backlog.
-        if start > ready_at:
+        if start > time.monotonic():
             self._loop.call_at(start, partial(self._resume_chunk, chunk, start, end))
         else:
             self._reserve_ingress(chunk, start, end)
 
     def _resume_chunk(self, chunk: _Chunk, egress_start: float, egress_end: float) -> None:
-        if self._chunks:  # Otherwise the chunk has been discarded.
+        if not self._is_closed:
             self._reserve_ingress(chunk, egress_start, egress_end)
             self._deliver_chunks()
 
@@ -129,61 +129,46 @@ class Stream:
             self._loop.call_at(chunk.due_at, self._deliver_chunks)
 
     def _deliver_chunks(self) -> None:
-        if self not in self._streams:
+        if self._is_closed:
             return
-        self._is_blocked = False
-        if not self._is_finished and not self._is_silenced():
-            try:
+        output_events = 0
+        try:
+            if not self._is_silenced():
                 self._write_due_chunks()
-            except BlockingIOError:
-                self._is_blocked = True
-            except OSError:
-                self._abort_output()
-        self._update_connection()
+        except BlockingIOError:
+            output_events = select.EPOLLOUT
+        except OSError:  # The opposite stream passes the receiver's failure on.
+            self._is_closed = True
+        input_events = select.EPOLLIN if self._can_read() and not self._is_closed else 0
+        self._loop.watch_socket(self._sender.connection, input_events, self._handle_input)
+        self._loop.watch_socket(self._receiver.connection, output_events, self._deliver_chunks)
+        if self._is_closed:
+            self._sender.connection.close()
+            self._receiver.connection.close()
+            self._handle_close(self)
 
     def _write_due_chunks(self) -> None:
         chunks = self._chunks
         while chunks and chunks[0].due_at <= time.monotonic():
             chunk = chunks[0]
             sent_bytes = self._receiver.connection.send(chunk.data)
-            self._queued_bytes -= sent_bytes
+            self._free_bytes += sent_bytes
             chunk.data = chunk.data[sent_bytes:]
             if not chunk.data:
                 chunks.popleft()
         if self._at_eof and not chunks:
-            self._is_finished = True
             self._receiver.connection.shutdown(socket.SHUT_WR)
+            self._is_closed = True
 
-    def _discard_input(self) -> None:
-        self._chunks.clear()
-        self._at_eof = True
 
-    def _abort_output(self) -> None:
-        """End this direction because the receiver's socket has failed."""
-        self._discard_input()
-        self._is_blocked = False
-        self._is_finished = True
-
-    def _update_connection(self) -> None:
-        self._update_events()
-        self._reverse._update_events()
-        if self._is_finished and self._reverse._is_finished:
-            self._streams.difference_update((self, self._reverse))
-            self._sender.connection.close()
-            self._receiver.connection.close()
-
-    def _update_events(self) -> None:
-        events = select.EPOLLIN if self._can_read() else 0
-        if self._reverse._is_blocked:
-            events |= select.EPOLLOUT
-        if events == self._events:
-            return
-        self._events = events
-        descriptor = self._sender.connection.fileno()
-        if events:
-            self._loop.watch_descriptor(descriptor, events, self._handle_socket_event)
-        else:
-            self._loop.unwatch_descriptor(descriptor)
+def _receive_data(connection: socket.socket, max_bytes: int) -> tuple[bytes, float]:
+    """Return at most one chunk of data, and the monotonic time at which the kernel received it."""
+    data, ancillary, _, _ = connection.recvmsg(min(max_bytes, _CHUNK_BYTES), _ANCILLARY_BYTES)
+    age_s = 0.0
+    if ancillary:
+        seconds, microseconds = _TIMEVAL.unpack(ancillary[0][2])
+        age_s = min(max(time.time() - seconds - microseconds / 1e6, 0), _MAX_AGE_S)
+    return data, time.monotonic() - age_s
 
 
 def _flip_bit(data: bytes) -> bytes:

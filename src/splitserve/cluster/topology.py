@@ -74,12 +74,24 @@ def build_command(topology: Topology, paths: ClusterPaths, node: Node) -> list[s
     flags = {"host": HOST, "port": node.ports[0].listen, "credentials": paths.credentials}
     flags |= _build_role_flags(topology, paths, node)
     command = [sys.executable, "-m", "splitserve", node.role]
-    for name, value in flags.items():
-        values = value if isinstance(value, list) else [value]
-        command += [f"--{name}={item}" for item in values if item is not None]
+    command += [f"--{name}={value}" for name, value in flags.items() if value is not None]
     if node.role == "log" and not topology.has_served:
         command.append("--create")
     return command
+
+
+def build_environment(settings: ClusterSettings) -> dict[str, str]:
+    return {
+        # Other users of the machine can read a command line, but not the environment.
+        "SPLITSERVE_API_KEYS": ",".join(settings.api_key or []),
+        "SPLITSERVE_ADMIN_KEY": settings.admin_key or "",
+        # Each of these libraries would start one thread per core in every node.
+        "OMP_NUM_THREADS": "1",
+        "OPENBLAS_NUM_THREADS": "1",
+        "MKL_NUM_THREADS": "1",
+        "RAYON_NUM_THREADS": "1",
+        "TOKENIZERS_PARALLELISM": "false",
+    }
 
 
 def _build_role_flags(topology: Topology, paths: ClusterPaths, node: Node) -> dict[str, object]:
@@ -110,8 +122,6 @@ def _build_role_flags(topology: Topology, paths: ClusterPaths, node: Node) -> di
             return {
                 "model": settings.model,
                 "coordinator": ",".join(peer.address for peer in get_nodes("coordinator")),
-                "api-key": settings.api_key,
-                "admin-key": settings.admin_key,
             }
         case "log":
             return {
