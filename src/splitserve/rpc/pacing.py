@@ -1,8 +1,8 @@
 """A delay-based window for receiver-driven bulk transfers. It does no I/O.
 
-As in BBR, the window is the highest recent delivery rate times the lowest recent round trip, here
-plus `TARGET_DELAY_S`. That bounds the transfer's own share of the link's queue. A controller that
-targets the total delay would starve whenever foreground traffic alone exceeds the target.
+The window is the recent delivery rate times the lowest round trip plus `TARGET_DELAY_S`, so it
+shrinks while the link's queue exceeds the target. Foreground traffic alone may exceed it, so the
+window always keeps `MIN_WINDOW_S` of link time, estimated from the highest delivery rate.
 """
 
 import math
@@ -10,17 +10,17 @@ from collections import deque
 from typing import NamedTuple
 
 TARGET_DELAY_S = 0.002
-MIN_REQUEST_BYTES = 6 * 2**10
+MIN_WINDOW_S = 0.001
+MIN_WINDOW_BYTES = 4 * 2**10  # Also the smallest efficient request.
 MAX_REQUEST_BYTES = 256 * 2**10  # Bounds the time that one reply takes on an event loop.
-MIN_WINDOW_BYTES = 2 * MIN_REQUEST_BYTES
 
 # A probe is a small request on a drained window. Without probes, every round trip would include
 # the transfer's own queue, and the window would grow without bound.
 PROBE_BYTES = 512
 PROBE_INTERVAL_S = 0.5
 
-_RATE_HISTORY_S = 1.0
-_ROUND_TRIP_HISTORY_S = 10.0
+_RATE_HISTORY_S = 0.02
+_LINK_HISTORY_S = 10.0
 
 
 class PacedRequest(NamedTuple):
@@ -51,9 +51,10 @@ class BulkPacer:
 
     def __init__(self) -> None:
         self._rates = _SlidingMaximum(_RATE_HISTORY_S)
-        self._negated_round_trips = _SlidingMaximum(_ROUND_TRIP_HISTORY_S)
+        self._peak_rates = _SlidingMaximum(_LINK_HISTORY_S)
+        self._negated_round_trips = _SlidingMaximum(_LINK_HISTORY_S)
         self._window_bytes = MIN_WINDOW_BYTES
-        self._request_bytes = MIN_REQUEST_BYTES
+        self._request_bytes = MIN_WINDOW_BYTES
         self._in_flight_bytes = 0
         self._delivered_bytes = 0
         self._round_trip_s = 0.0
@@ -77,14 +78,21 @@ class BulkPacer:
         self._in_flight_bytes -= request.size
         self._delivered_bytes += byte_count
         self._round_trip_s = max(now - request.sent_at, 1e-6)
+        base_delay_s = -self._negated_round_trips.add_sample(-self._round_trip_s, now)
+        if request.size == PROBE_BYTES:
+            return
         # Replies that arrive in a burst shorten one round trip, but not two in succession.
         interval_s = max(self._round_trip_s, request.previous_round_trip_s)
         rate_sample = (self._delivered_bytes - request.delivered_bytes) / interval_s
         rate = self._rates.add_sample(rate_sample, now)
-        base_delay_s = -self._negated_round_trips.add_sample(-self._round_trip_s, now)
-        self._window_bytes = max(int(rate * (base_delay_s + TARGET_DELAY_S)), MIN_WINDOW_BYTES)
-        request_bytes = int(rate * TARGET_DELAY_S / 2)
-        self._request_bytes = min(max(request_bytes, MIN_REQUEST_BYTES), MAX_REQUEST_BYTES)
+        peak_rate = self._peak_rates.add_sample(rate_sample, now)
+        self._window_bytes = window = int(
+            max(rate * (base_delay_s + TARGET_DELAY_S), peak_rate * MIN_WINDOW_S, MIN_WINDOW_BYTES)
+        )
+        # Equal parts, or a window of a few requests could grow only by a whole request at a time.
+        preferred_bytes = max(rate * TARGET_DELAY_S / 2, MIN_WINDOW_BYTES)
+        request_count = max(round(window / preferred_bytes), 1)
+        self._request_bytes = min(window // request_count, MAX_REQUEST_BYTES)
 
     def cancel_request(self, request: PacedRequest) -> None:
         self._in_flight_bytes -= request.size

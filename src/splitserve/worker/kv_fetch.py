@@ -15,7 +15,7 @@ from splitserve.worker.kv_cache import KvCache
 from splitserve.worker.peer_messages import KvRange, KvRead, KvReadReply
 
 READ_TIMEOUT_S = 0.5
-MIN_READ_RANGES = 2
+MIN_READ_RANGES = 4
 MAX_READ_RANGES = 64
 
 _BlockKey = tuple[int, int]  # Block and generation.

@@ -1,0 +1,176 @@
+"""Production worker cores on fake devices, joined by an in-memory network."""
+
+from collections import deque
+
+import numpy as np
+from xxhash import xxh3_64_digest
+
+from splitserve.rpc.worker_messages import (
+    BLOCK_STATE,
+    NO_BLOCK,
+    BlockHeader,
+    Configure,
+    Hello,
+    Member,
+    Poll,
+    Segment,
+    Step,
+)
+from splitserve.tensor.device import KvLayout
+from splitserve.worker.core import WorkerCore
+from splitserve.worker.interface import RunResult
+from splitserve.worker.membership import Origin
+
+LAYOUT = KvLayout(block_count=16, block_size=4, layer_count=1, head_count=1, head_size=2)
+HASH_SIZE = 8
+
+
+def create_chain(blocks, first_generation=1, parent=None):
+    headers = []
+    for generation, block in enumerate(blocks, first_generation):
+        link = (parent.block, parent.generation) if parent else (NO_BLOCK, 0)
+        parent = BlockHeader(block, generation, *link, tag=first_generation)
+        headers.append(parent)
+    return headers
+
+
+def create_step(chain, tokens, start=0, *, route=(0,), step_id=1, epoch=1, block_size=4):
+    """Return a step that computes `tokens[start:]` and samples the last row greedily."""
+    headers, segments, position = [], [], start
+    while position < len(tokens):
+        header, offset = chain[position // block_size], position % block_size
+        row_count = min(block_size - offset, len(tokens) - position)
+        sampling = b"\0" if position + row_count == len(tokens) else b""
+        segments.append(Segment(header.block, header.generation, position, row_count, sampling))
+        if offset == 0:
+            headers.append(header)
+        position += row_count
+    inputs = np.array(tokens[start:], np.int32).tobytes()
+    return Step(step_id, epoch, route, headers, segments, inputs)
+
+
+def list_keys(chain):
+    return [(header.block, header.generation) for header in chain]
+
+
+def decode_states(block_states):
+    states = np.frombuffer(block_states, BLOCK_STATE).tolist()
+    return {block: (generation, length) for block, generation, length in states}
+
+
+def compute_kv(earlier_kv, token):
+    """A position's KV hashes all earlier KV, so any wrong position changes the output."""
+    return xxh3_64_digest(b"".join(earlier_kv), seed=int(token))
+
+
+def compute_reference(tokens):
+    kv = []
+    for token in tokens:
+        kv.append(compute_kv(kv, token))
+    return kv
+
+
+class FakeDevice:
+    def __init__(self, layout):
+        self.pool = np.zeros((layout.block_count, layout.block_size, layout.token_bytes), np.uint8)
+
+    def read_kv(self, ranges):
+        return b"".join(
+            self.pool[block, offset:][:count].tobytes() for block, offset, count in ranges
+        )
+
+    def write_kv(self, ranges, data):
+        tokens = np.frombuffer(data, np.uint8).reshape(-1, self.pool.shape[2])
+        for block, offset, count in ranges:
+            self.pool[block, offset : offset + count], tokens = tokens[:count], tokens[count:]
+
+    def run_graph(self, batch):
+        hashes, outputs = self.pool[:, :, :HASH_SIZE], []
+        for row, token in enumerate(np.frombuffer(batch.inputs, np.int32)):
+            position, blocks = batch.positions[row], batch.block_tables[batch.table_indices[row]]
+            outputs.append(compute_kv([hashes[blocks].tobytes()[: position * HASH_SIZE]], token))
+            if batch.write_mask[row]:
+                depth, offset = divmod(position, self.pool.shape[1])
+                hashes[blocks[depth], offset] = list(outputs[row])
+        return b"".join(outputs[row] for row in batch.output_rows)
+
+
+class FakeWorker:
+    def __init__(self, network, worker_id, layout):
+        self.network = network
+        self.member = Member(worker_id, "unused:1", incarnation=100 + worker_id, join_epoch=1)
+        self.device = FakeDevice(layout)
+        self.events = []
+        self.runs = deque()
+        self.core = WorkerCore(self.member.incarnation, self.device, self)
+        self.core.handle_hello(Hello("cluster", 1), has_coordinator=False)
+        self.core.attach_empty_pool("pool", layout, 0.0)
+
+    def send_to_coordinator(self, message):
+        self.events.append(message)
+
+    def send_to_peer(self, worker_id, message):
+        origin = Origin(self.member.incarnation, self.core.membership.configuration.epoch)
+        self.network.packets.append((worker_id, message, origin))
+        return True
+
+    def submit_run(self, graph, batch, layer_count):
+        self.runs.append(batch)
+
+    def send_command(self, message):
+        self.core.handle_control_message(message, self.network.now)
+
+    def finish_run(self):
+        outputs = self.device.run_graph(self.runs.popleft())
+        self.core.handle_run_result(RunResult(outputs, 0.004), self.network.now)
+
+    def finish_runs(self):
+        while self.runs:
+            self.finish_run()
+
+    def run_step(self, step):
+        self.send_command(step)
+        self.finish_runs()
+        return self.events.pop() if self.events else None
+
+    def get_report(self, since=0, probe=()):
+        self.send_command(Poll(1, since, list(probe)))
+        return self.events.pop()
+
+    def get_states(self, since=0):
+        return decode_states(self.get_report(since).block_states)
+
+
+class FakeNetwork:
+    """Its workers are copies of one shard."""
+
+    def __init__(self, worker_count=2, layout=LAYOUT):
+        self.now = 0.0
+        self.packets = deque()
+        self.workers = [FakeWorker(self, index, layout) for index in range(worker_count)]
+        self._version = 0
+        for worker in self.workers:
+            self.configure_worker(worker, [other.member for other in self.workers])
+
+    def configure_worker(self, worker, members, epoch=1):
+        self._version += 1
+        own_id = worker.member.worker_id
+        replicas = [member.worker_id for member in members if member.worker_id != own_id]
+        worker.send_command(Configure(self._version, epoch, own_id, "graph", members, replicas, []))
+
+    def deliver_packet(self, packet):
+        worker_id, message, origin = packet
+        self.workers[worker_id].core.handle_peer_message(message, origin, self.now)
+        return message
+
+    def deliver_packets(self):
+        messages = []
+        while self.packets:
+            self.now += 0.001
+            messages.append(self.deliver_packet(self.packets.popleft()))
+        return messages
+
+    def advance_time(self, duration_s):
+        self.now += duration_s
+        for worker in self.workers:
+            worker.core.handle_tick(self.now)

@@ -1,0 +1,111 @@
+"""A minimal coordinator that drives workers over real sockets."""
+
+import asyncio
+
+from blake3 import blake3
+
+from splitserve.rpc.endpoint import Endpoint
+from splitserve.rpc.worker_messages import (
+    AllocateBuffer,
+    Configure,
+    Data,
+    FromWorker,
+    Hello,
+    LoadBlob,
+    Member,
+    Poll,
+    ReadBlob,
+    RegisterGraph,
+    Report,
+    SetKvPool,
+)
+from tests.worker.core_harness import decode_states
+
+TIMEOUT_S = 30
+
+
+class WorkerClient:
+    def __init__(self, address, worker_id=0, incarnation=None, credentials=None):
+        self.address = address
+        self.worker_id = worker_id
+        self.endpoint = Endpoint(FromWorker, credentials, incarnation)
+        self.events = asyncio.Queue()
+        self.blobs = {}
+        self.served_bytes = 0
+        self.graph = ""
+        self._reports = asyncio.Queue()
+
+    async def connect(self):
+        self.connection = await self.endpoint.connect(self.address, self)
+        self.send_message = self.connection.send_message
+        return self
+
+    async def send_request(self, request):
+        return await asyncio.wait_for(self.connection.send_request(request), TIMEOUT_S)
+
+    async def send_hello(self, term=1, cluster_id="cluster"):
+        info = await self.send_request(Hello(cluster_id, term))
+        self.member = Member(self.worker_id, self.address, info.incarnation, join_epoch=1)
+        return info
+
+    async def load_blob(self, data, handle=None, offset=0, peers=()):
+        digest = blake3(data).hexdigest()
+        self.blobs[digest] = data
+        await self.send_request(LoadBlob(digest, len(data), handle, offset, peers))
+        return digest
+
+    async def load_shard(self, shard):
+        self.graph = blake3(shard.encoded_graph).hexdigest()
+        await self.send_request(SetKvPool(self.graph, shard.kv_layout))
+        for buffer in shard.buffers:
+            await self.send_request(AllocateBuffer(buffer.handle, buffer.size))
+            for blob in buffer.blobs:
+                await self.load_blob(blob.read_data(), buffer.handle, blob.offset)
+        await self.send_request(RegisterGraph(shard.encoded_graph))
+
+    async def configure_worker(self, clients, replicas=(), successors=(), epoch=1):
+        members = [client.member for client in clients]
+        self.send_message(
+            Configure(epoch, epoch, self.worker_id, self.graph, members, [*replicas], [*successors])
+        )
+        await self.get_report()
+
+    async def get_report(self, probe=()):
+        return await self.send_poll(Poll(1, 0, list(probe)))
+
+    async def send_poll(self, poll):
+        self.send_message(poll)
+        return await asyncio.wait_for(self._reports.get(), TIMEOUT_S)
+
+    async def get_states(self):
+        return decode_states((await self.get_report()).block_states)
+
+    async def get_event(self):
+        return await asyncio.wait_for(self.events.get(), TIMEOUT_S)
+
+    async def wait_for_states(self, expected):
+        async with asyncio.timeout(TIMEOUT_S):
+            while await self.get_states() != expected:
+                await asyncio.sleep(0.01)
+
+    async def wait_for_link(self, receiver):
+        async with asyncio.timeout(TIMEOUT_S):
+            while self.worker_id not in (await receiver.get_report()).probed_by:
+                await self.get_report(probe=[receiver.worker_id])
+
+    def handle_open(self, connection):
+        pass
+
+    def handle_close(self, connection):
+        pass
+
+    def handle_message(self, connection, envelope):
+        match message := envelope.message:
+            case ReadBlob(digest, offset, size):
+                self.served_bytes += size
+                data = self.blobs[digest][offset : offset + size]
+                connection.send_reply(envelope.request_id, Data(data))
+            case Report():
+                self._reports.put_nowait(message)
+            case _:
+                self.events.put_nowait(message)

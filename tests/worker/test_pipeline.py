@@ -1,0 +1,95 @@
+"""Two shards with two copies each, on real sockets and kernels."""
+
+import asyncio
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
+
+from splitserve.model.loader import load_model
+from splitserve.model.reference import Reference
+from splitserve.rpc.connection import RemoteError
+from splitserve.rpc.worker_messages import Done, FetchBlocks
+from splitserve.worker.peer_messages import KvAppend, KvPayload, KvRange
+from tests.worker.core_harness import create_chain, create_step, list_keys
+from tests.worker.socket_harness import WorkerClient
+
+MODEL = "synthetic:tiny"
+BLOCK_SIZE = 16
+CHAIN = create_chain([5, 2, 7, 0])
+PROMPT = list(range(100, 140))
+
+
+@pytest.fixture(scope="module")
+def shards():
+    model = load_model(MODEL)
+    return [model.build_shard(layers, 8, BLOCK_SIZE) for layers in (range(3), range(3, 6))]
+
+
+@pytest.fixture(scope="module")
+def expected_tokens():
+    body = {"prompt": PROMPT, "max_tokens": 12, "temperature": 0, "ignore_eos": True}
+    return PROMPT + Reference(MODEL, 1).complete_request(body)["token_ids"]
+
+
+@pytest.fixture
+async def clients(start_worker, shards):
+    clients = [await start_worker() for _ in range(4)]
+    await asyncio.gather(*(c.load_shard(shards[c.worker_id % 2]) for c in clients))
+    return clients
+
+
+async def connect_workers(clients, *, has_streaming):
+    for client in clients:
+        replicas = [client.worker_id ^ 2] if has_streaming else []
+        await client.configure_worker(clients, replicas, successors=[1, 3])
+    for sender, receiver in [(0, 1), (0, 2), (1, 3), (2, 3)]:
+        await clients[sender].wait_for_link(clients[receiver])
+
+
+async def generate_tokens(clients, route, tokens, start, token_count):
+    for _ in range(token_count):
+        step = create_step(CHAIN, tokens, start, route=route, block_size=BLOCK_SIZE)
+        clients[route[0]].send_message(step)
+        result = await clients[route[-1]].get_event()
+        start, tokens = len(tokens), tokens + np.frombuffer(result.outputs, np.int32).tolist()
+    return tokens
+
+
+@pytest.mark.parametrize("has_streaming", [True, False])
+async def test_other_copy_continues_from_replicated_kv(clients, expected_tokens, has_streaming):
+    await connect_workers(clients, has_streaming=has_streaming)
+    tokens = await generate_tokens(clients, (0, 1), PROMPT, 0, 6)
+    for source, replica in zip(clients[:2], clients[2:], strict=True):
+        if not has_streaming:
+            replica.send_message(FetchBlocks(source.worker_id, list_keys(CHAIN)))
+        await replica.wait_for_states(await source.get_states())
+    assert await generate_tokens(clients, (2, 3), tokens, len(tokens) - 1, 6) == expected_tokens
+
+
+@pytest.mark.parametrize("kind", ["activations", "kv"])
+@pytest.mark.parametrize("is_fenced", [True, False])
+async def test_altered_data_is_used_only_without_the_fence(
+    clients, shards, expected_tokens, kind, is_fenced
+):
+    await connect_workers(clients, has_streaming=False)
+    receiver, header = clients[3], CHAIN[0]
+    if is_fenced:
+        await receiver.configure_worker(clients[1:], epoch=2)
+    if kind == "activations":
+        step = create_step(CHAIN, PROMPT[:BLOCK_SIZE], route=(0, 3), block_size=BLOCK_SIZE)
+        message = replace(step, inputs=np.ones((BLOCK_SIZE, 160), np.float32).tobytes())
+    else:
+        ranges = [KvRange(header.block, header.generation, 0, BLOCK_SIZE)]
+        data = np.ones(BLOCK_SIZE * shards[1].kv_layout.token_bytes // 2, np.float16).tobytes()
+        pool_id = xxh3_64_intdigest(receiver.graph.encode())
+        message = KvAppend(KvPayload(pool_id, [header], ranges, data), 0)
+    peer = await WorkerClient(receiver.address, incarnation=clients[0].member.incarnation).connect()
+    peer.endpoint.epoch = 1
+    peer.send_message(message)
+    with pytest.raises(RemoteError):  # The reply shows that the worker has handled `message`.
+        await peer.send_request(Done())
+    if kind == "activations" and not is_fenced:
+        await receiver.get_event()
+    assert (await generate_tokens(clients, (2, 3), PROMPT, 0, 12) == expected_tokens) == is_fenced
