@@ -15,7 +15,7 @@ from splitserve.cluster.event_loop import EventLoop
 from splitserve.cluster.link_state import LinkState
 from splitserve.cluster.ports import HOST
 from splitserve.cluster.relay import send_stream
-from splitserve.cluster.socket_owner import OwnerResolver
+from splitserve.cluster.socket_owner import OwnerResolver, is_listening
 from splitserve.cluster.stream import Peer
 
 # Autotuning would let each socket absorb megabytes, which hides backpressure from the sender.
@@ -51,6 +51,10 @@ class Acceptor:
         try:
             connection, address = route.listener.accept()
         except (BlockingIOError, ConnectionAbortedError):
+            return
+        is_down = not is_listening((HOST, route.target_port))
+        if is_down and not self._links.has_silenced_link(route.node):
+            connection.close()  # Every client is refused, so the frequent retries need no lookup.
             return
         node = self._resolver.find_node(address, route.listener.getsockname())
         if node is None:

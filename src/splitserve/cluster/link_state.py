@@ -37,6 +37,10 @@ class LinkState:
     def is_silenced(self, sender: int, receiver: int) -> bool:
         return self._silence_flags[sender * self._row_count + receiver] != 0
 
+    def has_silenced_link(self, node: int) -> bool:
+        peers = range(self._row_count)
+        return any(self.is_silenced(node, peer) or self.is_silenced(peer, node) for peer in peers)
+
     def set_faults(
         self,
         isolated: Collection[int],

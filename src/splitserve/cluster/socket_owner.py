@@ -1,6 +1,7 @@
 """Finds the node that opened a loopback connection, without that node's cooperation."""
 
 import contextlib
+import functools
 import os
 import socket
 import stat
@@ -13,9 +14,11 @@ from pathlib import Path
 import psutil
 
 from splitserve.cluster.link_state import LinkState
+from splitserve.cluster.ports import HOST
 
 Address = tuple[str, int]
 
+_NO_PEER = ("0.0.0.0", 0)
 # See sock_diag(7).
 _NETLINK_SOCK_DIAG = 4
 _SOCK_DIAG_BY_FAMILY = 20
@@ -68,14 +71,15 @@ def list_processes() -> Iterator[tuple[int, int]]:
 
 def find_inode(local: Address, remote: Address) -> int:
     """Return the inode of an IPv4 TCP socket, or 0 if no process has it open."""
-    try:
-        return query_inode(local, remote)
-    except OSError:
-        return scan_inode(local, remote)
+    return query_inode(local, remote) if _has_sock_diag() else scan_inode(local, remote)
+
+
+def is_listening(address: Address) -> bool:
+    return find_inode(address, _NO_PEER) != 0
 
 
 def query_inode(local: Address, remote: Address) -> int:
-    """Look up one socket by netlink. Raise OSError if it is unknown or sock_diag is missing."""
+    """Look up one socket by netlink, which takes microseconds."""
     request = (
         struct.pack("=BBxxI", socket.AF_INET, socket.IPPROTO_TCP, _ALL_STATES)
         + struct.pack("!HH", local[1], remote[1])
@@ -87,7 +91,7 @@ def query_inode(local: Address, remote: Address) -> int:
         netlink.send(header + request)
         reply = netlink.recv(4096)
     if _HEADER.unpack_from(reply)[1] != _SOCK_DIAG_BY_FAMILY:
-        raise OSError(f"sock_diag has no socket from {local} to {remote}")
+        return 0
     return int(struct.unpack_from("=I", reply, _INODE_OFFSET)[0])
 
 
@@ -99,6 +103,14 @@ def scan_inode(local: Address, remote: Address) -> int:
     ]
     with Path("/proc/net/tcp").open() as table:
         return next((int(row[9]) for row in map(str.split, table) if row[1:3] == expected), 0)
+
+
+@functools.cache
+def _has_sock_diag() -> bool:
+    # A kernel without it gives the same reply as for an unknown socket, so query a known one.
+    with contextlib.suppress(OSError), socket.create_server((HOST, 0)) as listener:
+        return query_inode(listener.getsockname(), _NO_PEER) != 0
+    return False
 
 
 def _list_socket_inodes(pid: int) -> set[int]:
