@@ -1,0 +1,31 @@
+import subprocess
+import sys
+
+import pytest
+from rich.console import Console
+
+from splitserve.cluster.demo import Session, compare_sessions
+from splitserve.model.reference import Reference
+
+
+def test_demo_matches_the_reference_through_a_worker_crash():
+    command = [sys.executable, "-m", "splitserve", "demo"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+    assert "exited with code -9" in result.stderr
+    assert "PASS: 320 of 320 tokens" in result.stdout
+
+
+@pytest.mark.parametrize(
+    "change_tokens",
+    [lambda ids: [ids[0] ^ 1, *ids[1:]], lambda ids: ids[:-1], lambda ids: [*ids, ids[-1]]],
+    ids=["wrong", "missing", "duplicated"],
+)
+def test_comparison_detects_a_mismatch(change_tokens):
+    reference = Reference("synthetic:tiny")
+    request = {"prompt": "A contract", "max_tokens": 4, "seed": 1, "ignore_eos": True}
+    token_ids = reference.complete_request(request)["token_ids"]
+    console = Console(quiet=True)
+    assert compare_sessions(console, [Session(request, token_ids=token_ids)], reference)
+    changed_session = Session(request, token_ids=change_tokens(token_ids))
+    assert not compare_sessions(console, [changed_session], reference)
