@@ -184,3 +184,9 @@ async def test_no_field_value_causes_a_server_error(harness):
         response = await harness.send_request("POST", path, data=content, headers=headers)
         assert response.status < 500, content
         await response.read()
+
+
+async def test_body_with_too_many_arrays_is_refused(harness):
+    url = harness.start_gateway(max_body_size=2**21)
+    response = await harness.post_completion(url, prompt=[[]] * 100_000)
+    assert await read_error(response) == (413, "body_too_large")

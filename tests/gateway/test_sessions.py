@@ -19,6 +19,7 @@ def decode_tokens(tokenizer, token_ids):
     return "".join(map(tokenizer.create_decoder().push_token, token_ids))
 
 
+@pytest.mark.filterwarnings("ignore:deprecated")  # The SDK deprecates text completions.
 async def test_openai_client_reads_every_response_form(harness, tokenizer):
     expected = decode_tokens(tokenizer, compute_tokens(SEED, 9))
     async with openai.AsyncOpenAI(base_url=f"{harness.url}/v1", api_key="unused") as client:

@@ -18,6 +18,9 @@ from splitserve.model.tokenizer import Tokenizer
 from splitserve.rpc.session_messages import SessionRequest
 
 MAX_IDEMPOTENCY_KEY_LENGTH = 255
+# Decoding holds the GIL, and each array or object adds work for the garbage collector. Without
+# this limit, one body of empty arrays stalls every stream (journal/gateway-event-loop.md).
+MAX_BRACKET_COUNT = 65536
 
 _SESSION_ID = re.compile("sess-[0-9a-f]{32}")
 _POSITION = re.compile("[0-9]{1,10}")
@@ -46,6 +49,9 @@ def get_prompt_ids(request: SessionRequest) -> memoryview:
 
 def parse_body(content: bytes) -> dict[str, Any]:
     """Decode a JSON object. A null field is the same as an absent one."""
+    if content.count(b"[") + content.count(b"{") > MAX_BRACKET_COUNT:
+        message = f"body has more than {MAX_BRACKET_COUNT} opening brackets and braces"
+        raise ApiError(413, "body_too_large", message, "body")
     try:
         body = msgspec.json.decode(content, type=dict[str, Any])
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
