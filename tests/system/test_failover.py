@@ -1,0 +1,100 @@
+"""What a failover costs, and what happens when no copy of a shard is left."""
+
+import math
+
+from tests.system.streams import create_body, run_load
+
+STREAM_COUNT = 4
+LONG_PROMPT_LENGTH = 6000
+MAX_RECOMPUTED_TOKENS_PER_SESSION = 16
+
+
+def count_delivered_tokens(load):
+    return sum(len(stream.token_ids) for stream in load.streams)
+
+
+def test_failover_sends_no_weights_and_recomputes_few_tokens(cluster):
+    with run_load(cluster, STREAM_COUNT, LONG_PROMPT_LENGTH) as load:
+        cluster.wait_for_state("healthy")
+        load.wait_for_progress()
+        names = ("weight_bytes_sent", "recomputed_tokens", "scheduled_tokens", "reroutes")
+        before = {name: cluster.get_counter(name) for name in names}
+        delivered_before = count_delivered_tokens(load)
+        # Both copies fail in turn, so every session fails over, the second time to copied KV.
+        for worker in ("worker-1", "worker-3"):
+            cluster.inject_fault("kill", worker)
+            load.wait_for_progress()
+            cluster.restart_worker(worker)
+        increase = {name: cluster.get_counter(name) - before[name] for name in names}
+        delivered_count = count_delivered_tokens(load) - delivered_before
+
+    limit = STREAM_COUNT * MAX_RECOMPUTED_TOKENS_PER_SESSION
+    assert increase["weight_bytes_sent"] == 0
+    assert increase["reroutes"] >= STREAM_COUNT
+    assert increase["recomputed_tokens"] <= limit
+    assert increase["scheduled_tokens"] - delivered_count <= limit
+
+
+def test_restarted_coordinators_adopt_weights_and_kv(cluster):
+    workers = cluster.list_nodes("worker")
+    with run_load(cluster, STREAM_COUNT, prompt_length=2000) as load:
+        for _ in range(3):  # From the second takeover on, the new coordinator is a new process.
+            status = cluster.wait_for_state("healthy")
+            delivered_before = count_delivered_tokens(load)
+            cluster.inject_fault("kill", status["coordinator"])
+            assert cluster.wait_for_takeover(status)["epoch"] > status["epoch"]
+            cluster.inject_fault("restart", status["coordinator"])
+            load.wait_for_progress(20)
+
+            scheduled_count = cluster.get_counter("scheduled_tokens")
+            recomputed_count = scheduled_count - (count_delivered_tokens(load) - delivered_before)
+            assert recomputed_count <= STREAM_COUNT * MAX_RECOMPUTED_TOKENS_PER_SESSION
+            assert cluster.get_counter("weight_bytes_sent") == 0
+    assert cluster.list_nodes("worker") == workers
+
+
+def test_sessions_without_replicas_pause_and_resume(create_cluster):
+    cluster = create_cluster("--shards=3", "--replicas=0")
+    with run_load(cluster, max_stall_s=math.inf) as load:
+        cluster.inject_fault("kill", "worker-1")
+        assert_outage(cluster, load)
+        cluster.restart_worker("worker-1")
+        load.start_stream(create_body(seed=100))
+
+
+def test_sessions_pause_until_one_copy_of_a_lost_shard_returns(cluster):
+    with run_load(cluster, max_stall_s=math.inf) as load:
+        cluster.inject_fault("kill", "worker-0")
+        cluster.inject_fault("kill", "worker-2")
+        assert_outage(cluster, load)
+        cluster.inject_fault("wipe-restart", "worker-2")
+        load.wait_for_progress()
+        cluster.wait_for_state("degraded")
+        load.start_stream(create_body(seed=100))
+        cluster.restart_worker("worker-0")
+
+
+def test_rebuild_computes_a_shared_prefix_once(cluster):
+    prefix = create_body(seed=200, prompt_length=2048)["prompt"]
+    with run_load(cluster, stream_count=0, max_stall_s=math.inf) as load:
+        for seed in range(STREAM_COUNT):
+            body = create_body(seed, prompt_length=20, max_tokens=4000)
+            load.start_stream(body | {"prompt": prefix + body["prompt"]}).wait_for_position(10)
+        cluster.inject_fault("kill", "worker-1")
+        cluster.inject_fault("kill", "worker-3")
+        load.wait_for_pause()
+        scheduled_before = cluster.get_counter("scheduled_tokens")
+        cluster.inject_fault("restart", "worker-1")
+        load.wait_for_progress()
+        scheduled_count = cluster.get_counter("scheduled_tokens") - scheduled_before
+        assert scheduled_count - count_delivered_tokens(load) < 1.5 * len(prefix)
+        cluster.restart_worker("worker-3")
+
+
+def assert_outage(cluster, load):
+    load.wait_for_pause()
+    cluster.wait_for_state("unavailable")
+    cluster.assert_refusal("redundancy_exhausted")
+    for stream in load.streams:
+        _, session = cluster.send_request("GET", stream.path)
+        assert (session["status"], session["position"]) == ("paused", len(stream.token_ids))
