@@ -17,7 +17,7 @@ import uvloop
 
 from splitserve.model.loader import load_model
 from splitserve.rpc.tls import create_credentials
-from splitserve.rpc.worker_messages import Poll, Step, StepResult
+from splitserve.rpc.worker_messages import LoadBlob, Poll, Step, StepResult
 from splitserve.worker.device_thread import parse_step_time
 from tests.worker.core_harness import create_chain, create_step
 from tests.worker.socket_harness import WorkerClient
@@ -90,9 +90,11 @@ async def measure_blobs(client, shard):
         return samples
 
     print_percentiles("round trip of a poll", await time_polls(lambda done: len(done) == 100))
-    blobs = [blob.read_data() for buffer in shard.buffers for blob in buffer.blobs]
+    blobs = [blob for buffer in shard.buffers for blob in buffer.blobs]
+    client.blobs = {blob.get_digest(): blob.read_data() for blob in blobs}
+    requests = [LoadBlob(digest, len(data), None) for digest, data in client.blobs.items()]
     started_at = time.monotonic()
-    loads = asyncio.gather(*map(client.load_blob, blobs))
+    loads = asyncio.gather(*map(client.send_request, requests))
     print_percentiles("the same while blobs load", await time_polls(lambda _: loads.done()))
     print(f"blob loading: {client.served_bytes / (time.monotonic() - started_at) / 1e6:.0f} MB/s")
 

@@ -3,6 +3,7 @@ import random
 
 import pytest
 
+from splitserve.rpc import pacing
 from splitserve.rpc.worker_messages import (
     BlockCopy,
     CopyBlocks,
@@ -68,7 +69,9 @@ def test_repeated_fetch_batches_tails_and_reads_each_once():
     assert replica.get_states() == source.get_states()
     assert replica.get_report().fetch_backlog == 0
     assert count_kv_bytes(messages) == 200 * layout.token_bytes
-    assert sum(isinstance(message, KvRead) for message in messages) <= 12
+    read_count = sum(isinstance(message, KvRead) for message in messages)
+    # The pacer's request size sets the count. The first few reads are smaller.
+    assert read_count <= count_kv_bytes(messages) / pacing.MIN_WINDOW_BYTES + 4
 
 
 def test_saturated_link_slows_steps_and_loses_no_kv():
