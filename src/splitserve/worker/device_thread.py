@@ -18,6 +18,9 @@ from splitserve.worker.interface import RunResult
 
 _REFERENCE_POSITION = 8000
 _PR_SET_TIMERSLACK = 29
+# Waking this thread and then the event loop takes about this long, so both wake this much before
+# an emulated step ends.
+_WAKE_UP_LEAD_S = 0.00025
 
 
 class StepTime(NamedTuple):
@@ -55,7 +58,7 @@ class DeviceThread:
         self._loop = asyncio.get_running_loop()
         # A job runs on the thread, and returns a callback for the event loop.
         self._jobs: SimpleQueue[Callable[[], Callable[[], None]] | None] = SimpleQueue()
-        self._idle_since = 0.0
+        self._idle_at = 0.0
 
     async def run_jobs(self) -> None:
         """Run until cancelled. An unexpected error on the thread is raised here."""
@@ -92,7 +95,8 @@ class DeviceThread:
     def _run_graph(
         self, graph: str, batch: Batch, layer_count: int, submitted_at: float
     ) -> Callable[[], None]:
-        started_at = max(submitted_at, self._idle_since)
+        _sleep_until(self._idle_at)
+        started_at = deadline = max(submitted_at, self._idle_at)
         outputs: bytes | DeviceError
         is_overrun = False
         try:
@@ -101,11 +105,19 @@ class DeviceThread:
             outputs = error
         else:
             if self._step_time:
-                duration_s = self._step_time.compute_duration(layer_count, batch.positions.tolist())
-                remaining_s = started_at + duration_s - time.monotonic()
-                is_overrun = remaining_s < 0
-                if not is_overrun:
-                    time.sleep(remaining_s)
-        self._idle_since = time.monotonic()
-        result = RunResult(outputs, self._idle_since - started_at, is_overrun)
-        return partial(self._handle_result, result)
+                deadline += self._step_time.compute_duration(layer_count, batch.positions.tolist())
+                is_overrun = time.monotonic() > deadline
+                _sleep_until(deadline - _WAKE_UP_LEAD_S)
+        self._idle_at = max(deadline, time.monotonic())
+        result = RunResult(outputs, self._idle_at - started_at, is_overrun)
+        return partial(self._deliver_result, result, deadline)
+
+    def _deliver_result(self, result: RunResult, deadline: float) -> None:
+        while time.monotonic() < deadline:  # At most `_WAKE_UP_LEAD_S`; a sleep would overshoot.
+            pass
+        self._handle_result(result)
+
+
+def _sleep_until(deadline: float) -> None:
+    if (remaining_s := deadline - time.monotonic()) > 0:
+        time.sleep(remaining_s)
