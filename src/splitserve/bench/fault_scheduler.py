@@ -116,7 +116,8 @@ class FaultScheduler:
     ) -> tuple[frozenset[RedundancySet], Fault] | None:
         """Return None if no node of `role` can take the fault now."""
         rng, now = self._node_rng, self._history.get_time()
-        available_sets = self._list_available_sets()
+        statuses = self._get_statuses(since_s=0)
+        available_sets = self._list_available_sets(statuses)
         pairs = [
             (source, destination)
             for source in available_sets
@@ -133,10 +134,11 @@ class FaultScheduler:
         elif is_outage and (action, role) != ("wipe-restart", "log"):  # That would erase the log.
             nodes = source.nodes
         exceeds = len(nodes) > 1 or not (source.is_redundant and destination.is_redundant)
-        return frozenset((source, destination)), Fault(action, role, nodes, peer, exceeds, now)
+        is_on_leader = nodes in ([statuses[0].coordinator], [statuses[0].log_leader])
+        fault = Fault(action, role, nodes, peer, exceeds, now, is_on_leader=is_on_leader)
+        return frozenset((source, destination)), fault
 
-    def _list_available_sets(self) -> list[RedundancySet]:
-        statuses = self._get_statuses(since_s=0)
+    def _list_available_sets(self, statuses: list[Status]) -> list[RedundancySet]:
         if (
             not statuses
             or len(self._active) >= self._settings.max_concurrent_count

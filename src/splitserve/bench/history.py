@@ -120,6 +120,7 @@ class Fault(Record):
     start_s: float
     end_s: float | None = None
     restored_s: float | None = None  # When the nodes provided redundancy again.
+    is_on_leader: bool = False  # On the active coordinator or the log's leader alone.
 
 
 class StatusSample(Record):

@@ -114,7 +114,8 @@ def _summarize_faults(
     counts: Counter[str] = Counter()
     stalls, restorations = defaultdict(list), defaultdict(list)
     for fault in faults:
-        kind = f"{fault.role} {fault.action}" + (" (outage)" if fault.exceeds_redundancy else "")
+        role = f"{fault.role} leader" if fault.is_on_leader else fault.role
+        kind = f"{role} {fault.action}" + (" (outage)" if fault.exceeds_redundancy else "")
         counts[kind] += 1
         start_s, end_s = get_fault_window(fault)
         mask = (gap_ends >= start_s) & (gap_starts <= end_s + REJOIN_MARGIN_S)
@@ -197,7 +198,7 @@ def _get_statistics(distribution: Distribution | None, *names: str) -> list[floa
 def _print_table(headers: Sequence[str], rows: dict[str, list[float | None]]) -> None:
     if not rows:
         return
-    table = Table(box=box.SIMPLE_HEAD)
+    table = Table(box=box.SIMPLE_HEAD, pad_edge=False, collapse_padding=True)
     table.add_column(headers[0], no_wrap=True)
     for header in headers[1:]:
         table.add_column(header, justify="right")
@@ -209,7 +210,7 @@ def _print_table(headers: Sequence[str], rows: dict[str, list[float | None]]) ->
 def _format_number(value: float | None) -> str:
     if value is None:
         return "-"
-    return f"{value:.0f}" if abs(value) >= 100 else f"{round(value, 3):.3g}"
+    return f"{value:.0f}" if abs(value) >= 100 else f"{round(value, 3):z.3g}"
 
 
 def _format_counts(counts: dict[str, int]) -> str:

@@ -1,0 +1,30 @@
+# History checker
+
+## Problem
+
+A load run has to decide whether the promises held from what clients can observe, without
+trusting the cluster under test and without causing stalls itself.
+
+## Decisions
+
+None of the alternatives was built.
+
+- **Record first, check later.** Running the reference during the load would compete with the
+  cluster for cores. A file can also be checked again after the checker changes.
+- **A separate HTTP client.** `splitserve.client` resumes transparently, which would hide the
+  broken connections that the checker has to judge.
+- **The fault list decides whether redundancy was exceeded.** If `/status` decided, a cluster could
+  excuse any stall by reporting `unavailable`. The status is used only for external faults.
+- **Read the stored position before each resume.** Generation is deterministic, so a cluster that
+  lost committed tokens would regenerate them and pass the token comparison.
+- **Draw the action and role, then wait for an eligible node.** Drawing among the eligible faults
+  would make the sequence depend on timing, and favour the roles that recover fastest.
+
+## Wrong guess
+
+The first run on a real cluster (`demo` profile, 16 sessions, 31 faults with up to four at once,
+28,597 tokens) reported P4 violations, one per gateway: `eviction_count` had risen with the epoch
+unchanged. The check assumed that both change together. The coordinator fences a worker at once,
+because failover must not wait for etcd, and reports the epoch once it is committed; the next
+sample, 0.25 s later, had it. The check now requires the new epoch within 10 s, and the same
+history passes.
