@@ -3,13 +3,14 @@
 import asyncio
 import contextlib
 import uuid
+from array import array
 from collections.abc import AsyncIterator
 from typing import Annotated, Any
 
 import aiohttp
 import msgspec
 
-from splitserve.bench.history import Event, EventKind, HistoryWriter, Turn
+from splitserve.bench.history import Event, EventKind, HistoryWriter, Turn, TurnRequest
 from splitserve.bench.workload import TurnPlan
 
 # A gateway may hold a request for 5 s during a coordinator failover, and is otherwise never
@@ -62,21 +63,27 @@ class Client:
         self._urls = urls
         self._http = http
         self._history = history
-        self._previous_token_ids: list[int] = []
+        # Not a list: the garbage collector would visit each token of each client in one pause.
+        self._context = array("I")
 
     async def run_turn(self, plan: TurnPlan) -> Turn:
-        body = plan.request.build_body(self._previous_token_ids)
+        data = self._encode_request(plan.request)
         turn = Turn(self._index, plan.request, self._history.get_time())
         try:
-            await self._complete_turn(turn, plan, body)
+            await self._complete_turn(turn, plan, data)
         finally:
             turn.end_s = self._history.get_time()
             self._history.write_record(turn)
-        self._previous_token_ids = body["prompt"] + turn.token_ids
+        self._context.extend(turn.token_ids)
         return turn
 
-    async def _complete_turn(self, turn: Turn, plan: TurnPlan, body: dict[str, Any]) -> None:
-        data = msgspec.json.encode(body | {"stream": True, "return_token_ids": True})
+    def _encode_request(self, request: TurnRequest) -> bytes:
+        """Return the JSON body, and make its prompt the client's context."""
+        body = request.build_body(self._context.tolist())
+        self._context = array("I", body["prompt"])
+        return msgspec.json.encode(body | {"stream": True, "return_token_ids": True})
+
+    async def _complete_turn(self, turn: Turn, plan: TurnPlan, data: bytes) -> None:
         headers = {"Content-Type": "application/json", "Idempotency-Key": uuid.uuid4().hex}
         stop_position = plan.interruption_position if plan.interruption else None
         interruption = None

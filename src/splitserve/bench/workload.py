@@ -108,8 +108,10 @@ class TurnPlanner:
         if self._workload.is_preloaded:
             context = self._sample_context(rng)
             yield TurnPlan(TurnRequest("preload", 0, context, 1, temperature=0.0, seed=0))
+            context_length = len(context)
+            del context  # This generator lasts the whole run, and long lists prolong GC pauses.
             while True:
-                yield from self._generate_conversation(rng, len(context), [])
+                yield from self._generate_conversation(rng, context_length, [])
         while True:
             yield from self._generate_conversation(rng, 0, self._sample_context(rng))
 
