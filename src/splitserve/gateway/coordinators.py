@@ -8,6 +8,8 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from splitserve.gateway.errors import ApiError
 from splitserve.rpc.connection import Connection
 from splitserve.rpc.endpoint import Endpoint
@@ -67,11 +69,13 @@ class CoordinatorPool:
         self._model_fingerprint = model_fingerprint
         self._peers: dict[Connection, _Peer] = {}  # Only those heard from recently.
         self._active: Connection | None = None
+        self._coordinator_count = 0
         self._highest_term = 0
         self._exchanges: dict[int, Exchange] = {}
         self._channels = itertools.count(1)
 
     async def run(self, addresses: Sequence[str], credentials: Credentials | None) -> None:
+        self._coordinator_count = len(addresses)
         endpoint = Endpoint(ToGateway, credentials)
         async with asyncio.TaskGroup() as tasks:
             for address in addresses:
@@ -86,7 +90,12 @@ class CoordinatorPool:
 
     def get_status(self) -> ClusterStatus | None:
         """Return None unless a coordinator is active."""
-        return self._peers[self._active].announcement.status if self._active else None
+        status = self._peers[self._active].announcement.status if self._active else None
+        # Coordinators do not talk to each other, so only a gateway can see a missing standby.
+        if status and status.state == "healthy" and len(self._peers) < self._coordinator_count:
+            reason = f"{len(self._peers)} of {self._coordinator_count} coordinators answer"
+            return replace(status, state="degraded", reason=reason)
+        return status
 
     def get_log_leader(self) -> str | None:
         peers = sorted(self._peers.items(), key=lambda item: item[0] is not self._active)
