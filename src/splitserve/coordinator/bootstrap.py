@@ -14,7 +14,7 @@ from splitserve.coordinator.placement import WorkerMemory, plan_placement
 from splitserve.coordinator.remote_device import RemoteDevice
 from splitserve.errors import UserError
 from splitserve.rpc.connection import Connection, RemoteError
-from splitserve.rpc.endpoint import Endpoint
+from splitserve.rpc.endpoint import Endpoint, describe_os_error
 from splitserve.rpc.frame import Envelope
 from splitserve.rpc.worker_messages import Hello, WorkerInfo
 
@@ -80,9 +80,10 @@ async def _survey_workers(
             try:
                 await fetch_info(name)
             except (OSError, RemoteError, UserError) as error:
-                if problems[name] != str(error):
-                    logger.info("waiting for %s: %s", name, error)
-                problems[name] = str(error)
+                problem = describe_os_error(error) if isinstance(error, OSError) else str(error)
+                if problems[name] != problem:
+                    logger.info("waiting for %s: %s", name, problem)
+                problems[name] = problem
                 await asyncio.sleep(RETRY_INTERVAL_S)
 
     try:

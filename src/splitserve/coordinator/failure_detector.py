@@ -193,6 +193,8 @@ class FailureDetector:
         return lost_step_ids
 
     def _suspect_link(self, link: Link) -> None:
+        if any(map(self.get_health, link)):
+            return  # The worker's fault explains the loss.
         state = self.links.setdefault(link, LinkHealth(self._clock.now))
         if state.is_confirmed:
             state.heard_at, state.is_confirmed = self._clock.now, False

@@ -320,8 +320,8 @@ class ReplicaGroup:
             limit = RESTORED_LAG_TOKENS if replica.is_restoring else RESTORING_LAG_TOKENS
             if replica.is_restoring != (replica.lag_tokens > limit):
                 replica.is_restoring = not replica.is_restoring
-                state = "is restoring KV" if replica.is_restoring else "has its shard's KV"
-                logger.info("%s %s (%d tokens behind)", replica.name, state, replica.lag_tokens)
+                state = "lags behind" if replica.is_restoring else "has caught up with"
+                logger.info("%s %s its shard's KV", replica.name, state)
             if replica.lag_tokens and self.detector.get_health(worker_id) < Health.DOWN:
                 list_blocks = partial(self._list_blocks_by_priority, replica.slot.copy)
                 self._effects.send_to_worker(worker_id, catch_up.plan_fetch(worker_id, list_blocks))

@@ -47,7 +47,7 @@ class Endpoint:
             )
         except OSError as error:
             raise UserError(
-                f"cannot listen on {format_address(host, port)}: {_describe_error(error)}"
+                f"cannot listen on {format_address(host, port)}: {describe_os_error(error)}"
             ) from error
 
     async def connect(self, address: str, handler: Handler) -> Connection:
@@ -78,7 +78,7 @@ class Endpoint:
             try:
                 connection = await self.connect(address, handler)
             except OSError as error:
-                reason = _describe_error(error)
+                reason = describe_os_error(error)
             else:
                 try:
                     await connection.wait_closed()
@@ -93,7 +93,7 @@ class Endpoint:
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
 
 
-def _describe_error(error: OSError) -> str:
+def describe_os_error(error: OSError) -> str:
     if isinstance(error, ssl.SSLCertVerificationError):
         return (
             f"the peer's certificate was rejected ({error.verify_message}); "
