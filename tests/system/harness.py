@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import socket
 import subprocess
 import sys
 import time
@@ -14,6 +15,8 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from splitserve.cluster.faults import inject_fault
 from splitserve.cluster.handle import read_cluster_file, start_cluster
+from splitserve.cluster.ports import PortReservations
+from splitserve.rpc.address import parse_address
 
 SPLITSERVE = (sys.executable, "-m", "splitserve")
 WAIT_TIMEOUT_S = 60
@@ -29,6 +32,11 @@ def wait_until(predicate, description, timeout_s=WAIT_TIMEOUT_S):
         assert time.monotonic() < deadline, f"timed out after {timeout_s} s: {description}"
         time.sleep(0.05)
     return result
+
+
+def is_listening(address):
+    with socket.socket() as connection:
+        return connection.connect_ex(parse_address(address)) == 0
 
 
 def run_command(*arguments, input_text=None):
@@ -59,9 +67,9 @@ class Cluster:
         self.directory = directory
         self.model = description["model"]
         self.gateways = description["gateways"]
-        self.api_key = description["api_key"]
-        self.credentials = Path(description["credentials"])
-        self.launcher_pid = description["launcher_pid"]
+        self.api_key = description.get("api_key")
+        self.credentials = directory / "credentials"
+        self.launcher_pid = description.get("launcher_pid")
         self._processes = processes
         self._arguments = {
             node["name"]: psutil.Process(node["pid"]).cmdline()[len(SPLITSERVE) :]
@@ -100,6 +108,26 @@ class Cluster:
     def change_worker(self, action, name, *arguments):
         result = run_command("workers", action, name, "--url", self.gateways[0], *arguments)
         assert result.returncode == 0, result.stderr
+
+    @contextlib.contextmanager
+    def relocate_worker(self, name):
+        """Yield a port at which the cluster expects worker `name`, for `start_node_copy`.
+
+        The worker's own port is unusable: its proxy relays only for the launcher's processes.
+        """
+        self.inject_fault("kill", name)
+        with contextlib.closing(PortReservations()) as reservations:
+            port = reservations.reserve_free_port()
+            self._set_worker_address(name, f"127.0.0.1:{port}")
+            yield port
+            self._set_worker_address(name, self.list_nodes()[name]["address"])
+        self.restart_worker(name)
+
+    def _set_worker_address(self, name, address):
+        path = f"/admin/workers/{name}"
+        assert self.send_request("POST", f"{path}/remove")[0] == 200
+        wait_until(lambda: name not in self.get_workers(), f"{name} is removed")
+        assert self.send_request("POST", f"{path}/add", {"address": address})[0] == 200
 
     # HTTP
 
@@ -162,6 +190,9 @@ class Cluster:
             return any(w["name"] == name and w["state"] in states for w in status["workers"])
 
         return self.wait_for_status(has_state, f"{name} is {' or '.join(states)}")
+
+    def wait_for_log_degradation(self):
+        self.wait_for_status(lambda status: "log" in (status["reason"] or ""), "a degraded log")
 
     def wait_for_eviction(self, previous_status):
         count = previous_status["eviction_count"]

@@ -136,6 +136,13 @@ class Load:
     def wait_for_pause(self):
         wait_until(lambda: all(s.pause_reason for s in self.streams), "every stream is paused")
 
+    def fail_over_from(self, worker):
+        """Make every session use the weights and KV of the other copy, then restore `worker`."""
+        self._cluster.wait_for_state("healthy")
+        self._cluster.inject_fault("kill", worker)
+        self.wait_for_progress()
+        self._cluster.restart_worker(worker)
+
     def stop_streams(self):
         for stream in self.streams:
             stream.stop_reading()

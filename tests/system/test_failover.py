@@ -2,15 +2,28 @@
 
 import math
 
+from tests.system.harness import wait_until
 from tests.system.streams import create_body, run_load
 
 STREAM_COUNT = 4
 LONG_PROMPT_LENGTH = 6000
-MAX_RECOMPUTED_TOKENS_PER_SESSION = 16
+MAX_RECOMPUTED_TOKENS = 16 * STREAM_COUNT
 
 
 def count_delivered_tokens(load):
     return sum(len(stream.token_ids) for stream in load.streams)
+
+
+def assert_little_recomputation(cluster, load, scheduled_before, delivered_before):
+    """Steps run ahead of the log, but only recomputation leaves a permanent excess of tokens."""
+
+    def is_excess_small():
+        scheduled_count = cluster.get_counter("scheduled_tokens") - scheduled_before
+        excess_count = scheduled_count - (count_delivered_tokens(load) - delivered_before)
+        print(f"scheduled but undelivered tokens: {excess_count}")
+        return excess_count <= MAX_RECOMPUTED_TOKENS
+
+    wait_until(is_excess_small, f"at most {MAX_RECOMPUTED_TOKENS} excess tokens", timeout_s=10)
 
 
 def test_failover_sends_no_weights_and_recomputes_few_tokens(cluster):
@@ -21,18 +34,14 @@ def test_failover_sends_no_weights_and_recomputes_few_tokens(cluster):
         before = {name: cluster.get_counter(name) for name in names}
         delivered_before = count_delivered_tokens(load)
         # Both copies fail in turn, so every session fails over, the second time to copied KV.
-        for worker in ("worker-1", "worker-3"):
-            cluster.inject_fault("kill", worker)
-            load.wait_for_progress()
-            cluster.restart_worker(worker)
+        load.fail_over_from("worker-1")
+        load.fail_over_from("worker-3")
         increase = {name: cluster.get_counter(name) - before[name] for name in names}
-        delivered_count = count_delivered_tokens(load) - delivered_before
+        assert_little_recomputation(cluster, load, before["scheduled_tokens"], delivered_before)
 
-    limit = STREAM_COUNT * MAX_RECOMPUTED_TOKENS_PER_SESSION
     assert increase["weight_bytes_sent"] == 0
     assert increase["reroutes"] >= STREAM_COUNT
-    assert increase["recomputed_tokens"] <= limit
-    assert increase["scheduled_tokens"] - delivered_count <= limit
+    assert increase["recomputed_tokens"] <= MAX_RECOMPUTED_TOKENS
 
 
 def test_restarted_coordinators_adopt_weights_and_kv(cluster):
@@ -45,10 +54,7 @@ def test_restarted_coordinators_adopt_weights_and_kv(cluster):
             assert cluster.wait_for_takeover(status)["epoch"] > status["epoch"]
             cluster.inject_fault("restart", status["coordinator"])
             load.wait_for_progress(20)
-
-            scheduled_count = cluster.get_counter("scheduled_tokens")
-            recomputed_count = scheduled_count - (count_delivered_tokens(load) - delivered_before)
-            assert recomputed_count <= STREAM_COUNT * MAX_RECOMPUTED_TOKENS_PER_SESSION
+            assert_little_recomputation(cluster, load, 0, delivered_before)
             assert cluster.get_counter("weight_bytes_sent") == 0
     assert cluster.list_nodes("worker") == workers
 

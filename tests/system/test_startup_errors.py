@@ -9,13 +9,8 @@ import pytest
 from splitserve.rpc.address import parse_address
 from splitserve.rpc.frame import HEADER_SIZE, FrameKind, encode_frame
 from splitserve.rpc.tls import Credentials
-from tests.system.harness import SPLITSERVE, run_command, start_process, wait_until
+from tests.system.harness import SPLITSERVE, is_listening, run_command, start_process, wait_until
 from tests.system.streams import create_body, run_load
-
-
-def is_listening(port):
-    with socket.socket() as connection:
-        return connection.connect_ex(("127.0.0.1", port)) == 0
 
 
 @pytest.fixture
@@ -25,7 +20,7 @@ def start_worker(cluster, tmp_path, reserve_port):
         command = [*SPLITSERVE, "worker", f"--port={port}", f"--memory={memory}", "--threads=1"]
         command += [f"--dir={tmp_path / 'workers' / name}", f"--credentials={cluster.credentials}"]
         processes.enter_context(start_process(command, tmp_path / f"{name}.log"))
-        wait_until(lambda: is_listening(port), f"{name} listens on port {port}")
+        wait_until(lambda: is_listening(f"127.0.0.1:{port}"), f"{name} listens on port {port}")
         return f"{name}=127.0.0.1:{port}"
 
     with contextlib.ExitStack() as processes:

@@ -1,0 +1,113 @@
+"""Workers that stay connected but hang, compute other bits, cannot write or send stale results."""
+
+import contextlib
+import math
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from tests.system.harness import wait_until
+from tests.system.streams import run_load
+
+WORKER = "worker-1"  # On the last shard, so it sends the tokens.
+OTHER_COPY = "worker-3"
+WRAPPER_SCRIPT = Path(__file__).with_name("faulty_worker.py")
+
+
+@pytest.fixture
+def trigger_file(tmp_path):
+    return tmp_path / "trigger"
+
+
+@pytest.fixture
+def run_faulty_worker(cluster, trigger_file, tmp_path):
+    """Replace `WORKER` for one test. The context manager yields the worker's directory."""
+
+    @contextlib.contextmanager
+    def run_faulty_worker(defect):
+        directory = tmp_path / "worker"
+        program = (sys.executable, WRAPPER_SCRIPT, defect, trigger_file)
+        process = cluster.start_node_copy(
+            WORKER, f"--port={port}", f"--dir={directory}", program=program
+        )
+        yield directory
+        assert process.poll() is None
+        process.kill()
+        process.wait()
+
+    with cluster.relocate_worker(WORKER) as port:
+        yield run_faulty_worker
+
+
+def count_discarded_frames(cluster):
+    return cluster.get_counter("fenced_frames") + cluster.get_counter("stale_replies")
+
+
+def test_hung_device_is_avoided_although_its_worker_answers(
+    cluster, run_faulty_worker, trigger_file
+):
+    with run_faulty_worker("hung-device"):
+        cluster.wait_for_state("healthy")
+        with run_load(cluster) as load:
+            trigger_file.touch()
+            cluster.wait_for_worker(WORKER, "suspect", "down")
+            deadline = time.monotonic() + 12  # Longer than the stall limit and an eviction.
+            while time.monotonic() < deadline:
+                assert cluster.send_request("GET", "/health") == (200, {"state": "degraded"})
+                load.wait_for_progress(1)
+            trigger_file.unlink()
+            cluster.wait_for_state("healthy")
+
+
+def test_worker_with_different_arithmetic_is_refused(cluster, run_faulty_worker):
+    with (
+        run_faulty_worker("different-arithmetic") as directory,
+        run_load(cluster, max_stall_s=math.inf) as load,
+    ):
+        assert cluster.wait_for_worker(WORKER, "refused")["state"] == "degraded"
+        assert "self-test" in cluster.get_workers()[WORKER]["detail"]
+        cluster.inject_fault("kill", OTHER_COPY)
+        load.wait_for_pause()  # The worker is not used even as the last copy.
+        assert list(directory.glob("*/*")) == []
+        cluster.inject_fault("restart", OTHER_COPY)
+
+
+def test_worker_with_a_full_disk_serves_and_leaves_no_partial_blob(cluster, run_faulty_worker):
+    with run_faulty_worker("full-disk") as directory, run_load(cluster) as load:
+        load.fail_over_from(OTHER_COPY)
+        assert list(directory.glob("*/*")) == []
+
+
+def test_altered_results_of_an_evicted_worker_are_discarded(
+    cluster, run_faulty_worker, trigger_file
+):
+    with run_faulty_worker("stale-results"):
+        status = cluster.wait_for_state("healthy")
+        with run_load(cluster) as load:
+            trigger_file.touch()
+            cluster.wait_for_eviction(status)
+            cluster.wait_for_state("healthy")
+            discarded_count = count_discarded_frames(cluster)
+            load.wait_for_progress(20)
+            assert count_discarded_frames(cluster) > discarded_count
+            load.fail_over_from(OTHER_COPY)  # Current results now alternate with stale ones.
+
+
+def test_altered_results_are_discarded_while_sessions_wait_for_them(
+    cluster, run_faulty_worker, trigger_file
+):
+    """With no other copy, each stale result is for the very position that its session awaits."""
+    with run_load(cluster, max_stall_s=math.inf) as load:
+        with run_faulty_worker("stale-results"):
+            cluster.wait_for_state("healthy")
+            cluster.inject_fault("kill", OTHER_COPY)
+            load.wait_for_progress()
+            trigger_file.touch()
+            wait_until(lambda: trigger_file.stat().st_size, "a result is withheld")
+        discarded_count = count_discarded_frames(cluster)
+        with run_faulty_worker("stale-results"):
+            load.wait_for_progress()
+            assert count_discarded_frames(cluster) > discarded_count
+            cluster.restart_worker(OTHER_COPY)
