@@ -28,3 +28,10 @@ unchanged. The check assumed that both change together. The coordinator fences a
 because failover must not wait for etcd, and reports the epoch once it is committed; the next
 sample, 0.25 s later, had it. The check now requires the new epoch within 10 s, and the same
 history passes.
+
+## Driver pauses
+
+Against a mock server at 200 sessions and 4,600 tokens/s, the driver used about 0.3 of a core.
+Keeping each client's context in an `array` instead of a list cut the longest garbage collection
+under load from 5.9 to 2.2 ms of CPU time (one run each). The longest event-loop lag was 75 ms, on
+a host with a load average of up to 90 on 32 cores. All of these figures are rough.
