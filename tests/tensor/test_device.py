@@ -1,7 +1,11 @@
 """Buffers, the KV pool, graph lifetimes and threads."""
 
+import signal
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import psutil
@@ -11,6 +15,7 @@ from splitserve.tensor import graph as ops
 from splitserve.tensor.cpu import CpuDevice
 from splitserve.tensor.device import DeviceError, KvLayout
 from splitserve.tensor.executor import Executor
+from splitserve.tensor.self_test import EXPECTED_DIGEST
 from tests.tensor.helpers import (
     Transformer,
     create_batch,
@@ -175,3 +180,26 @@ def test_threads_sleep_while_idle_and_exit_with_the_device():
     while threads & get_cpu_time_by_thread().keys():
         assert time.monotonic() < deadline
         time.sleep(0.01)
+
+
+ONE_CPU_SCRIPT = """
+import os
+from tests.tensor.helpers import create_device
+
+device = create_device(thread_count=6)
+os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})
+for _ in range(40):
+    print(device.run_self_test(), flush=True)
+"""
+
+
+def test_threads_that_share_one_cpu_survive_pauses():
+    command, root = [sys.executable, "-c", ONE_CPU_SCRIPT], Path(__file__).parents[2]
+    digests = []
+    with subprocess.Popen(command, cwd=root, stdout=subprocess.PIPE, text=True) as process:
+        for line in process.stdout:
+            digests.append(line.strip())
+            process.send_signal(signal.SIGSTOP)
+            time.sleep(0.005)
+            process.send_signal(signal.SIGCONT)
+    assert (process.returncode, digests) == (0, [EXPECTED_DIGEST] * 40)

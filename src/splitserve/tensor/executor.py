@@ -99,7 +99,7 @@ class Executor:
         raise DeviceError(f"{name}[{index}] is {value}, expected 0 to {limit - 1}")
 
     def _call_interpreter(self, run: Run) -> int:
-        """This ctypes call is the only point of a run at which the GIL is released."""
+        """ctypes releases the GIL for the duration of this call."""
         record, threads = array("q", run), self._threads
         status: int = RUN_PROGRAM.ctypes(
             get_address(record), RUN_TASK.address, threads.address, threads.thread_count

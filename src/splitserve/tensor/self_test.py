@@ -12,7 +12,7 @@ from splitserve.tensor.layout import STORAGE_DTYPES, WeightType, pack_weight
 from splitserve.tensor.sampling import SamplingParams
 
 # A kernel change that alters this digest also alters tokens, so old and new workers cannot mix.
-EXPECTED_DIGEST = "318f0042044881a9232dcf759c89749be0665965f541aff63e6750b2e0321b1d"
+EXPECTED_DIGEST = "3c0f1fb8a826bb2f47465c97bf507512f5531b845c4061e1b606f790e4b15dce"
 MEMORY_BYTES = 2**20
 
 _LAYOUT = KvLayout(block_count=9, block_size=64, layer_count=1, head_count=1, head_size=6)

@@ -20,7 +20,8 @@ class ThreadPool:
 
     def __init__(self, thread_count: int) -> None:
         check_range("thread_count", thread_count, 1, MAX_THREADS)
-        state = Region(parallel.STATE_BYTES)
+        # The finalizer also runs at exit, when a daemon thread may still be using the state.
+        state = self._state = Region(parallel.STATE_BYTES)
         self.thread_count = thread_count
         self.address = state.address
         ctypes.c_int64.from_address(state.address + parallel.THREAD_COUNT).value = thread_count

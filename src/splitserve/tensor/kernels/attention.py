@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from splitserve.tensor.kernels.compiler import kernel
+from splitserve.tensor.kernels.compiler import HAS_WIDE_REGISTERS, kernel
 from splitserve.tensor.kernels.pointers import (
     allocate_stack,
     prefetch_line,
@@ -23,6 +23,7 @@ from splitserve.tensor.kernels.tiles import (
     add_outer_product,
     broadcast_scalars,
     compute_exp2,
+    estimate_exp2,
     fill_tile,
     load_float16_tile,
     load_tile,
@@ -42,34 +43,33 @@ from splitserve.tensor.program import (
     Instruction,
 )
 
-_CHUNK_GROUPS = 16  # The softmax is rescaled once per chunk, so this value affects the bits.
+_CHUNK_GROUPS = 32  # The softmax is rescaled once per chunk, so this value affects the bits.
 
 # A head is processed in slices of this many elements. A last, partial slice reads past the keys
 # into the same tokens' values, which meet zeros in the query, and past the values into sums that
 # are discarded.
-_SLICE = 4
-_SLICE_BYTES = _SLICE * HALF_VECTOR_BYTES
+_KEY_SLICE = 4
+_VALUE_SLICE = 4 if HAS_WIDE_REGISTERS else 2
 
 
 def _build_head_kernel(head_count: int) -> Callable[[int, int, int, int, int, int], None]:
     """Return a kernel for `head_count` adjacent query heads that share a KV head."""
-    tile_size = head_count * _SLICE
-    score_stride, sum_stride = head_count * VECTOR_BYTES, tile_size * VECTOR_BYTES
+    query_tile_size, sum_tile_size = _KEY_SLICE * head_count, _VALUE_SLICE * head_count
+    stride = head_count * VECTOR_BYTES
     query_bytes = 4 * head_count * MAX_HEAD_SIZE
-    score_bytes, sum_bytes = _CHUNK_GROUPS * score_stride, LANES * query_bytes
+    score_bytes, sum_bytes = _CHUNK_GROUPS * stride, MAX_HEAD_SIZE * stride
 
     @kernel
     def attend_heads(
         target: int, source: int, head_size: int, kv: int, group_table: int, token_count: int
     ) -> None:
-        queries = allocate_stack(query_bytes)  # [slice, head, element]
-        sums = allocate_stack(sum_bytes)  # [slice, head, element, lane]
+        queries = allocate_stack(query_bytes)  # [element, head]
+        sums = allocate_stack(sum_bytes)  # [element, head, lane]
         scores = allocate_stack(score_bytes)  # [group, head, lane]
-        slice_count = (head_size + _SLICE - 1) // _SLICE
         scale = np.float32(LOG2_E / math.sqrt(head_size))
         for head in range(head_count):
-            for element in range(slice_count * _SLICE):
-                index = element // _SLICE * tile_size + head * _SLICE + element % _SLICE
+            for element in range(head_size + -head_size % _KEY_SLICE):
+                index = element * head_count + head
                 scaled = np.float32(0)
                 if element < head_size:
                     scaled = view_float32(source)[head * head_size + element] * scale
@@ -81,62 +81,62 @@ def _build_head_kernel(head_count: int) -> Callable[[int, int, int, int, int, in
             offsets = view_int64(group_table + 8 * (first_token // LANES))
             chunk_tokens = min(_CHUNK_GROUPS * LANES, token_count - first_token)
             last = (chunk_tokens - 1) // LANES
-            last_lanes, last_scores = chunk_tokens - last * LANES, scores + last * score_stride
+            last_lanes, last_scores = chunk_tokens - last * LANES, scores + last * stride
 
             # Pass 1: scores = queries @ keys.
-            for index in range(slice_count):
-                query = broadcast_scalars(queries + 4 * index * tile_size, 4, tile_size)
-                keys = kv + index * _SLICE_BYTES
+            for element in range(0, head_size, _KEY_SLICE):
+                query = broadcast_scalars(queries + 4 * element * head_count, 4, query_tile_size)
+                keys = kv + element * HALF_VECTOR_BYTES
                 for group in range(last + 1):
-                    _prefetch_slice(keys + offsets[group + PREFETCH_GROUPS])
-                    address = scores + group * score_stride
-                    score = load_tile(address, head_count) if index else fill_tile(0, head_count)
-                    key = load_float16_tile(keys + offsets[group], _SLICE)
+                    _prefetch_slice(keys + offsets[group + PREFETCH_GROUPS], _KEY_SLICE)
+                    address = scores + group * stride
+                    score = load_tile(address, head_count) if element else fill_tile(0, head_count)
+                    key = load_float16_tile(keys + offsets[group], _KEY_SLICE)
                     store_tile(address, add_inner_product(score, query, key))
             score = load_tile(last_scores, head_count)
             store_tile(last_scores, mask_lanes(score, last_lanes, -np.inf))
 
             # Pass 2: replace the scores with weights relative to the new maximum.
             previous_maximum = maximum
-            for address in range(scores, last_scores + 1, score_stride):
+            for address in range(scores, last_scores + 1, stride):
                 maximum = select_maximum(load_tile(address, head_count), maximum)
             correction = compute_exp2(previous_maximum - maximum)
             total = total * correction
-            for address in range(scores, last_scores + 1, score_stride):
-                weight = compute_exp2(load_tile(address, head_count) - maximum)
+            for address in range(scores, last_scores + 1, stride):
+                weight = estimate_exp2(load_tile(address, head_count) - maximum)
                 store_tile(address, weight)
                 total = total + weight
 
             # Pass 3: sums += weights @ values. Lanes past the last token may hold NaN.
-            for index in range(slice_count):
-                values = kv + head_size * HALF_VECTOR_BYTES + index * _SLICE_BYTES
-                tile = load_tile(sums + index * sum_stride, tile_size) * correction
+            for element in range(0, head_size, _VALUE_SLICE):
+                values = kv + (head_size + element) * HALF_VECTOR_BYTES
+                tile = load_tile(sums + element * stride, sum_tile_size) * correction
                 for group in range(last + 1):
-                    _prefetch_slice(values + offsets[group + PREFETCH_GROUPS])
-                    value = load_float16_tile(values + offsets[group], _SLICE)
-                    weight = load_tile(scores + group * score_stride, head_count)
+                    _prefetch_slice(values + offsets[group + PREFETCH_GROUPS], _VALUE_SLICE)
+                    value = load_float16_tile(values + offsets[group], _VALUE_SLICE)
+                    weight = load_tile(scores + group * stride, head_count)
                     if group == last:
-                        tile = add_outer_product(tile, weight, mask_lanes(value, last_lanes, 0))
+                        tile = add_outer_product(tile, mask_lanes(value, last_lanes, 0), weight)
                         break
-                    tile = add_outer_product(tile, weight, value)
-                store_tile(sums + index * sum_stride, tile)
+                    tile = add_outer_product(tile, value, weight)
+                store_tile(sums + element * stride, tile)
 
         correction = compute_exp2(maximum - reduce_maximum(maximum))
         correction = correction / reduce_sum(total * correction)
-        for address in range(sums, sums + slice_count * sum_stride, sum_stride):
-            store_tile(address, reduce_sum(load_tile(address, tile_size) * correction))
+        for address in range(sums, sums + head_size * stride, stride):
+            store_tile(address, reduce_sum(load_tile(address, head_count) * correction))
         for head in range(head_count):
             for element in range(head_size):
-                index = element // _SLICE * tile_size + head * _SLICE + element % _SLICE
+                index = element * head_count + head
                 view_float32(target)[head * head_size + element] = view_float32(sums)[index * LANES]
 
     return attend_heads
 
 
 @kernel
-def _prefetch_slice(address: int) -> None:
-    prefetch_line(address)
-    prefetch_line(address + _SLICE_BYTES // 2)
+def _prefetch_slice(address: int, element_count: int) -> None:
+    for offset in range(0, element_count * HALF_VECTOR_BYTES, VECTOR_BYTES):
+        prefetch_line(address + offset)
 
 
 _attend_head_pair = _build_head_kernel(HEADS_PER_PART)

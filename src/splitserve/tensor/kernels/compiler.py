@@ -26,6 +26,7 @@ _Parameters = ParamSpec("_Parameters")
 _TARGET = cpu_target.target_context.codegen().magic_tuple()  # Triple, CPU name and features.
 IS_X86 = _TARGET[0].startswith("x86")
 CPU_FEATURES = frozenset(name[1:] for name in _TARGET[2].split(",") if name.startswith("+"))
+HAS_WIDE_REGISTERS = "avx512f" in CPU_FEATURES  # They hold 32 vectors; AVX2 holds 8.
 VECTOR = ir.VectorType(ir.FloatType(), LANES)
 
 _COMPILE_LOCK_TIMEOUT_S = 60

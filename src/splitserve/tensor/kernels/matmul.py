@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from splitserve.tensor.kernels.compiler import CPU_FEATURES, kernel
+from splitserve.tensor.kernels.compiler import HAS_WIDE_REGISTERS, kernel
 from splitserve.tensor.kernels.tiles import (
     add_outer_product,
     broadcast_scalars,
@@ -15,7 +15,7 @@ from splitserve.tensor.kernels.weights import load_weights
 from splitserve.tensor.program import LANES, STRIP_PANELS, VECTOR_BYTES, Instruction, Task
 
 TILE_ROWS = 6
-_MAX_ACCUMULATORS = 24 if "avx512f" in CPU_FEATURES else 6  # Vectors that fit in registers.
+_MAX_ACCUMULATORS = 24 if HAS_WIDE_REGISTERS else 6  # Vectors that fit in registers.
 
 
 def _build_strip_kernel(row_count: int) -> Callable[[Instruction, int, int, int, int], None]:

@@ -30,8 +30,9 @@ INT32_VECTOR = ir.VectorType(I32, LANES)
 
 LOG2_E = 1.4426950408889634
 EXP2_LIMIT = 80.0  # 2 ** -80 times any float16 is still a normal, and so a fast, float32.
-# A minimax polynomial for 2 ** x on [-0.5, 0.5], highest degree first.
-_EXP2_COEFFICIENTS = (1.32647272e-3, 9.67151299e-3, 5.55073358e-2, 0.240222424, 0.693147004, 1.0)
+# Minimax polynomials for 2 ** x on [-0.5, 0.5], highest degree first.
+_EXP2_CUBIC = (5.51716691e-2, 0.242611122, 0.693260985, 0.999928074)
+_EXP2_QUINTIC = (1.32647272e-3, 9.67151299e-3, 5.55073358e-2, 0.240222424, 0.693147004, 1.0)
 _ROUNDING_BIAS = 1.5 * 2**23  # Adding it leaves the nearest integer in the low mantissa bits.
 
 
@@ -131,9 +132,8 @@ def _subtract_tiles(builder: Builder, left: Tile, right: Tile) -> Tile:
 
 @intrinsic(TILE, TILE, TILE, implements=operator.mul)
 def _multiply_tiles(builder: Builder, left: Tile, right: Tile) -> Tile:
-    """If `right` is shorter, each of its vectors scales one row of `left`."""
-    row_length = len(left) // len(right)
-    return [builder.fmul(vector, right[i // row_length]) for i, vector in enumerate(left)]
+    """If `right` is shorter, it is repeated."""
+    return [builder.fmul(vector, right[i % len(right)]) for i, vector in enumerate(left)]
 
 
 @intrinsic(TILE, TILE, TILE, implements=operator.truediv)
@@ -156,10 +156,10 @@ def add_outer_product(builder: Builder, sums: Tile, left: Tile, right: Tile) -> 
 
 @intrinsic(TILE, TILE, TILE, TILE)
 def add_inner_product(builder: Builder, sums: Tile, left: Tile, right: Tile) -> Tile:
-    """Add `left[i, j] * right[j]` to `sums[i]` for each `j` in order, rounding once per term."""
+    """Add `left[i, j] * right[i]` to `sums[j]` for each `i` in order, rounding once per term."""
     for index, vector in enumerate(left):
-        row, column = divmod(index, len(right))
-        sums[row] = _emit_fma(builder, vector, right[column], sums[row])
+        row, column = divmod(index, len(sums))
+        sums[column] = _emit_fma(builder, vector, right[row], sums[column])
     return sums
 
 
@@ -188,18 +188,24 @@ def get_first_lane(builder: Builder, tile: Tile) -> Value:
     return builder.extract_element(tile[0], I32(0))
 
 
+def _emit_exp2(builder: Builder, vector: Value, coefficients: tuple[float, ...]) -> Value:
+    clamped = _emit_maximum(builder, vector, VECTOR(-EXP2_LIMIT))
+    biased = builder.fadd(clamped, VECTOR(_ROUNDING_BIAS))
+    fraction = builder.fsub(clamped, builder.fsub(biased, VECTOR(_ROUNDING_BIAS)))
+    power = VECTOR(coefficients[0])
+    for coefficient in coefficients[1:]:
+        power = _emit_fma(builder, power, fraction, VECTOR(coefficient))
+    exponent = builder.shl(builder.bitcast(biased, INT32_VECTOR), INT32_VECTOR(23))
+    return builder.bitcast(builder.add(builder.bitcast(power, INT32_VECTOR), exponent), VECTOR)
+
+
 @intrinsic(TILE, TILE)
 def compute_exp2(builder: Builder, tile: Tile) -> Tile:
     """Return `2 ** max(x, -EXP2_LIMIT)` for `x <= EXP2_LIMIT`. NaN counts as the lower limit."""
-    results = []
-    for vector in tile:
-        clamped = _emit_maximum(builder, vector, VECTOR(-EXP2_LIMIT))
-        biased = builder.fadd(clamped, VECTOR(_ROUNDING_BIAS))
-        fraction = builder.fsub(clamped, builder.fsub(biased, VECTOR(_ROUNDING_BIAS)))
-        power = VECTOR(_EXP2_COEFFICIENTS[0])
-        for coefficient in _EXP2_COEFFICIENTS[1:]:
-            power = _emit_fma(builder, power, fraction, VECTOR(coefficient))
-        exponent = builder.shl(builder.bitcast(biased, INT32_VECTOR), INT32_VECTOR(23))
-        bits = builder.add(builder.bitcast(power, INT32_VECTOR), exponent)
-        results.append(builder.bitcast(bits, VECTOR))
-    return results
+    return [_emit_exp2(builder, vector, _EXP2_QUINTIC) for vector in tile]
+
+
+@intrinsic(TILE, TILE)
+def estimate_exp2(builder: Builder, tile: Tile) -> Tile:
+    """Like `compute_exp2`, but with a relative error of 8e-5, a sixth of float16's."""
+    return [_emit_exp2(builder, vector, _EXP2_CUBIC) for vector in tile]

@@ -1,4 +1,4 @@
-"""Time `run_graph` on scattered contexts: python -m tests.tensor.benchmark --help."""
+"""Time `run_graph` on scattered contexts: python -m benchmarks.kernels --help."""
 
 import argparse
 import multiprocessing
