@@ -78,11 +78,12 @@ def test_kv_of_another_shard_is_ignored(network):
     assert receiver.get_states() == {}
 
 
-def test_older_configuration_is_ignored(network):
+def test_older_or_invalid_configuration_is_ignored(network):
     worker = network.workers[0]
     older = worker.core.membership.configuration
     network.configure_worker(worker, [], 2)
     worker.send_command(older)
+    network.configure_worker(worker, older.members, epoch=-1)
     assert worker.run_step(create_step(CHAIN, [1], epoch=2)) is None
 
 

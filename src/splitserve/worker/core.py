@@ -11,6 +11,7 @@ from splitserve.worker.replica import KvReplica
 from splitserve.worker.step_queue import StepQueue
 
 TICK_INTERVAL_S = 0.02
+_MAX_EPOCH = 2**32 - 1  # The worker stamps its epoch on every frame, in 32 bits.
 
 
 class WorkerCore:
@@ -88,7 +89,8 @@ class WorkerCore:
         self._steps.submit_steps(self.replica, now)
 
     def _apply_configuration(self, configuration: Configure, now: float) -> None:
-        if configuration.version <= self.membership.configuration.version:
+        is_newer = configuration.version > self.membership.configuration.version
+        if not is_newer or not 0 <= configuration.epoch <= _MAX_EPOCH:
             return
         self.membership.set_configuration(configuration)
         self._steps.drop_fenced_steps()

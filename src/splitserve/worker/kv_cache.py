@@ -35,8 +35,8 @@ class KvCache:
         self._unerased_ends: dict[int, int] = {}  # By block: where its dropped data ends.
 
     def count_tokens(self, byte_count: int) -> int:
-        """Return how many tokens fit in `byte_count`, but at least one."""
-        return max(byte_count // self.layout.token_bytes, 1)
+        """Convert bytes to tokens, rounding up."""
+        return -(-byte_count // self.layout.token_bytes)
 
     # Steps
 

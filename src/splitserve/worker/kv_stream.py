@@ -81,7 +81,7 @@ class _ReplicaStream:
 
     def _pop_payload(self) -> KvPayload:
         backlog = self._backlog
-        token_limit = token_budget = -(-ACK_INTERVAL_BYTES // self._cache.layout.token_bytes)
+        token_limit = token_budget = self._cache.count_tokens(ACK_INTERVAL_BYTES)
         ranges = []
         while backlog and token_budget:
             head = backlog.popleft()
