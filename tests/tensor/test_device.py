@@ -109,8 +109,8 @@ def test_masked_row_uses_and_preserves_the_stored_kv():
     device.write_kv(list_whole_blocks(LAYOUT), stored)
     op_list = [ops.Input(12), ops.Attention(0, 0, 0, layer=1)]
     output = run_ops(device, op_list, np.ones((2, 12)), write_mask=[False, True])
-    assert (output[0] == 3).all()
-    assert (output[1] < 3).all()
+    assert output[0] == pytest.approx(3)
+    assert (output[1] < 2.99).all()
     assert device.read_kv(np.array([[0, 0, 1]], np.int32)) == stored[: LAYOUT.token_bytes]
 
 

@@ -117,7 +117,8 @@ def test_attention(device, draw_normal, query_head_count, kv_head_count, head_si
         scores = query[:, head] @ keys.T / np.sqrt(head_size) + causal_mask
         weights = np.exp(scores - scores.max(axis=1, keepdims=True))
         expected = weights @ values / weights.sum(axis=1, keepdims=True)
-        assert_allclose(output, expected, atol=1e-4)
+        # The cubic exp2 has a relative error of 7.5e-5, which scales the values.
+        assert_allclose(output, expected, atol=8e-5 * np.abs(values).max())
 
 
 def test_stored_kv_rounds_to_nearest_even_and_saturates(device):
