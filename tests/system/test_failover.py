@@ -46,6 +46,7 @@ def test_failover_sends_no_weights_and_recomputes_few_tokens(cluster):
 
 def test_restarted_coordinators_adopt_weights_and_kv(cluster):
     workers = cluster.list_nodes("worker")
+    # The KV block that ends at token 2048 fills between two takeovers.
     with run_load(cluster, STREAM_COUNT, prompt_length=2000) as load:
         for _ in range(3):  # From the second takeover on, the new coordinator is a new process.
             status = cluster.wait_for_state("healthy")
@@ -53,7 +54,7 @@ def test_restarted_coordinators_adopt_weights_and_kv(cluster):
             cluster.inject_fault("kill", status["coordinator"])
             assert cluster.wait_for_takeover(status)["epoch"] > status["epoch"]
             cluster.inject_fault("restart", status["coordinator"])
-            load.wait_for_progress(20)
+            load.wait_for_progress(50)
             assert_little_recomputation(cluster, load, 0, delivered_before)
             assert cluster.get_counter("weight_bytes_sent") == 0
     assert cluster.list_nodes("worker") == workers
