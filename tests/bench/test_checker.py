@@ -122,6 +122,7 @@ def test_admission_during_an_outage():
         (create_status(3, epoch=4), "worker", ["P4"]),
         (create_status(3, epoch=4, gateway=1), "worker", []),
         (create_status(3, eviction_count=1, epoch=6), "worker", []),
+        (create_status(3, eviction_count=1), "worker", ["P4"]),
         (create_status(3, coordinator="b"), "coordinator", ["P4"]),
         (create_status(3, coordinator="b", epoch=6), "coordinator", []),
         (create_status(3, coordinator="b", epoch=6), "worker", ["P3"]),
@@ -130,16 +131,6 @@ def test_admission_during_an_outage():
 def test_status_transition(next_status, faulted_role, expected):
     statuses = [create_status(2), next_status]
     assert list_promises(faults=[create_fault(faulted_role)], statuses=statuses) == expected
-
-
-@pytest.mark.parametrize(("final_epoch", "expected"), [(6, []), (5, ["P4"])])
-def test_eviction_must_be_followed_by_a_new_epoch(final_epoch, expected):
-    statuses = [
-        create_status(2),
-        create_status(3, eviction_count=1),
-        create_status(14, eviction_count=1, epoch=final_epoch),
-    ]
-    assert list_promises(faults=[create_fault()], statuses=statuses) == expected
 
 
 def test_empty_or_unrestored_run_fails():

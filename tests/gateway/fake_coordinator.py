@@ -118,6 +118,8 @@ class FakeCoordinator:
 
     def handle_message(self, connection, envelope):
         message = envelope.message
+        if isinstance(message, messages.OutageReport):
+            return
         self.received.append(message)
         if isinstance(message, messages.Unsubscribe):
             self.subscriptions.pop((connection, message.channel), None)

@@ -157,9 +157,5 @@ def _check_statuses(history: History, timeline: _Timeline) -> Iterator[Violation
             yield Violation("P4", new.time_s, f"the epoch fell from {old.epoch} to {new.epoch}")
         elif new.epoch == old.epoch and is_takeover:
             yield Violation("P4", new.time_s, f"a takeover left the epoch at {new.epoch}")
-        elif new.eviction_count > old.eviction_count:
-            # A worker is fenced at once; the status shows the new epoch after its log commit.
-            last_s = max(sample.time_s for sample in samples if sample.epoch == old.epoch)
-            is_late = last_s - new.time_s > MAX_STALL_S
-            if is_late and not timeline.exceeds_redundancy(new.time_s, last_s):
-                yield Violation("P4", new.time_s, f"an eviction left the epoch at {old.epoch}")
+        elif new.epoch == old.epoch and new.eviction_count > old.eviction_count:
+            yield Violation("P4", new.time_s, f"an eviction left the epoch at {old.epoch}")

@@ -13,22 +13,13 @@ from splitserve.coordinator.model_store import ModelStore
 from splitserve.coordinator.placement import WorkerMemory, plan_placement
 from splitserve.coordinator.remote_device import RemoteDevice
 from splitserve.errors import UserError
-from splitserve.rpc.connection import Connection, RemoteError
+from splitserve.rpc.connection import RemoteError, RepliesOnly
 from splitserve.rpc.endpoint import Endpoint, describe_os_error
-from splitserve.rpc.frame import Envelope
 from splitserve.rpc.worker_messages import Hello, WorkerInfo
 
 logger = logging.getLogger(__name__)
 
 RETRY_INTERVAL_S = 0.2
-
-
-class _RepliesOnly:
-    def handle_open(self, connection: Connection) -> None: ...
-
-    def handle_message(self, connection: Connection, envelope: Envelope) -> None: ...
-
-    def handle_close(self, connection: Connection) -> None: ...
 
 
 async def prepare_cluster_record(
@@ -69,7 +60,7 @@ async def _survey_workers(
     infos: dict[str, WorkerInfo] = {}
 
     async def fetch_info(name: str) -> None:
-        connection = await endpoint.connect(config.worker_addresses[name], _RepliesOnly())
+        connection = await endpoint.connect(config.worker_addresses[name], RepliesOnly())
         try:
             infos[name] = await RemoteDevice(connection, hello, store).get_info()
         finally:

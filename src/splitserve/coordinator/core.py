@@ -19,8 +19,8 @@ from splitserve.errors import UserError
 from splitserve.rpc.session_messages import (
     Accepted,
     ChangeWorker,
+    ChannelMessage,
     ClusterStatus,
-    FromGateway,
     Refused,
     Unsubscribe,
 )
@@ -98,7 +98,7 @@ class CoordinatorCore:
             state="unavailable" if outage else "degraded" if degradations else "healthy",
             reason=outage or "; ".join(degradations) or None,
             epoch=membership.epoch,
-            eviction_count=membership.record.eviction_count,
+            eviction_count=membership.eviction_count,
             shards=describe_shards(membership),
             workers=[describe_worker(membership, worker) for worker in membership.workers.values()],
             counters=dict(counters),
@@ -167,7 +167,7 @@ class CoordinatorCore:
                 self.membership.repair_configuration(worker_id, message.configuration_version)
                 group.handle_report(worker_id, message)
 
-    def _handle_gateway_message(self, channel: Channel, message: FromGateway) -> None:
+    def _handle_gateway_message(self, channel: Channel, message: ChannelMessage) -> None:
         if isinstance(message, Unsubscribe):
             self.sessions.channels.close_channel(channel)
         elif isinstance(message, ChangeWorker):

@@ -50,6 +50,9 @@ class FailureDetector:
         worker = self.workers.get(worker_id)
         return worker.verdict.health if worker else Health.DOWN
 
+    def is_silent(self, worker_id: int) -> bool:
+        return self.workers[worker_id].get_silence(self._clock.now) > DOWN_TIMEOUT_S
+
     def add_worker(self, worker_id: int) -> None:
         self.workers[worker_id] = WorkerHealth()
         self._poll_worker(worker_id)
@@ -138,7 +141,7 @@ class FailureDetector:
         return DOWN_TIMEOUT_S if is_sending_inventory else worker.round_trip.base_s + self._margin_s
 
     def _judge_worker(self, worker: WorkerHealth) -> tuple[Health, str]:
-        silence_s = self._clock.now - next(iter(worker.open_polls.values()), self._clock.now)
+        silence_s = worker.get_silence(self._clock.now)
         if silence_s > DOWN_TIMEOUT_S:
             return Health.DOWN, "does not answer"
         if silence_s > self._get_timeout(worker) and worker.device_evidence < Health.DOWN:

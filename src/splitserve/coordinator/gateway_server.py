@@ -6,7 +6,7 @@ from collections.abc import Callable
 from splitserve.coordinator.interface import Event, GatewayDisconnected, GatewayMessage
 from splitserve.rpc.connection import Connection
 from splitserve.rpc.frame import Envelope
-from splitserve.rpc.session_messages import Announcement, ToGateway
+from splitserve.rpc.session_messages import Announcement, OutageReport, ToGateway
 
 
 class GatewayServer:
@@ -14,9 +14,11 @@ class GatewayServer:
         self,
         dispatch_event: Callable[[Event], None],
         build_announcement: Callable[[], Announcement],
+        handle_outage_report: Callable[[OutageReport], None],
     ) -> None:
         self._dispatch_event = dispatch_event
         self._build_announcement = build_announcement
+        self._handle_outage_report = handle_outage_report
         self._next_ids = itertools.count()
         self._ids: dict[Connection, int] = {}
         self._connections: dict[int, Connection] = {}
@@ -36,7 +38,10 @@ class GatewayServer:
         connection.send_message(self._build_announcement())
 
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
-        self._dispatch_event(GatewayMessage(self._ids[connection], envelope.message))
+        if isinstance(envelope.message, OutageReport):
+            self._handle_outage_report(envelope.message)
+        else:
+            self._dispatch_event(GatewayMessage(self._ids[connection], envelope.message))
 
     def handle_close(self, connection: Connection) -> None:
         gateway_id = self._ids.pop(connection)

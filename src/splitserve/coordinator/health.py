@@ -85,6 +85,10 @@ class WorkerHealth:
     polled_at: float = -math.inf
     change_count: int = 0
 
+    def get_silence(self, now: float) -> float:
+        """Return the age of the oldest unanswered poll, in seconds."""
+        return now - next(iter(self.open_polls.values()), now)
+
 
 @dataclass(slots=True)
 class LinkHealth:

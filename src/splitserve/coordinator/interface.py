@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
-from splitserve.rpc.session_messages import FromGateway, ToGateway
+from splitserve.rpc.session_messages import ChannelMessage, ToGateway
 from splitserve.rpc.worker_messages import ControlMessage, WorkerEvent
 from splitserve.tokenlog.entries import LogEntry, StoredSession
 
@@ -57,7 +57,7 @@ class WorkerMessage:
 @dataclass(slots=True)
 class GatewayMessage:
     gateway_id: int
-    message: FromGateway
+    message: ChannelMessage
 
 
 @dataclass(slots=True)

@@ -75,6 +75,7 @@ class Membership:
     ) -> None:
         self.record = record
         self.epoch = term  # The latest that is committed.
+        self.eviction_count = record.eviction_count  # As of `epoch`.
         self.workers: dict[int, Worker] = {}
         self._proposed_epoch = term
         self._groups = groups
@@ -263,11 +264,13 @@ class Membership:
     def _propose_epoch(self) -> int:
         self._proposed_epoch += 1
         entry = EpochAdvanced(self._proposed_epoch, encode_cluster_record(self.record))
-        self._commits.append_entry(entry, partial(self._enter_epoch, entry.epoch))
+        self._commits.append_entry(
+            entry, partial(self._enter_epoch, entry.epoch, self.record.eviction_count)
+        )
         return entry.epoch
 
-    def _enter_epoch(self, epoch: int) -> None:
-        self.epoch = epoch
+    def _enter_epoch(self, epoch: int, eviction_count: int) -> None:
+        self.epoch, self.eviction_count = epoch, eviction_count
         self._effects.set_epoch(epoch)
         self.reconcile_slots()
 

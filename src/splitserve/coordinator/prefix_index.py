@@ -42,12 +42,18 @@ class PrefixIndex:
             tokens = sequence.tokens[start : min(start + block_size, end)]
             key = _get_key(sequence.tenant, shared[-1] if shared else None, tokens)
             candidates = self._blocks.get(key, {})
-            equal = next((block for block in candidates if block.tokens == tokens), None)
-            if equal is None or len(tokens) < block_size:
+            equal_blocks = [block for block in candidates if block.tokens == tokens]
+            if not equal_blocks or len(tokens) < block_size:
                 partial_block, partial_length = self._match_partially(candidates, tokens)
                 return PrefixMatch(shared, partial_block, start + partial_length)
-            shared.append(equal)
+            # A resumed session leaves its old last block behind, with the same tokens and less KV.
+            if len(equal_blocks) > 1:
+                equal_blocks.sort(key=self._rank_duplicate)
+            shared.append(equal_blocks[-1])
         return PrefixMatch(shared, None, end)
+
+    def _rank_duplicate(self, block: Block) -> tuple[int, int]:
+        return self._inventory.get_max_length(block.header.block), block.child_count
 
     def _match_partially(
         self, candidates: dict[Block, None], tokens: array[int]

@@ -7,6 +7,7 @@ from splitserve.coordinator.config import CoordinatorConfig
 from splitserve.coordinator.gateway_server import GatewayServer
 from splitserve.coordinator.interface import Event
 from splitserve.coordinator.model_store import ModelStore
+from splitserve.coordinator.preemption import PreemptionMonitor
 from splitserve.coordinator.term import Term
 from splitserve.errors import UserError
 from splitserve.model.loader import Model
@@ -28,7 +29,10 @@ class CoordinatorServer:
         self._store = ModelStore(model)
         self._tokenizer_fingerprint = tokenizer_fingerprint
         self._endpoint = Endpoint(FromGateway, config.credentials)
-        self._gateways = GatewayServer(self._dispatch_event, self._build_announcement)
+        self._preemption = PreemptionMonitor(self._endpoint)
+        self._gateways = GatewayServer(
+            self._dispatch_event, self._build_announcement, self._preemption.record_report
+        )
         self._term: Term | None = None
         self._log_leader: str | None = None
         self._log_problem: str | None = "the log's members have not answered yet"
@@ -43,6 +47,7 @@ class CoordinatorServer:
             ):
                 tasks.create_task(self._send_announcements())
                 tasks.create_task(self._check_log(etcd))
+                tasks.create_task(self._preemption.run())
                 while True:
                     await self._serve_term(etcd)
         except* UserError as errors:
@@ -52,7 +57,9 @@ class CoordinatorServer:
 
     async def _serve_term(self, etcd: EtcdClient) -> None:
         logger.info("standing by")
-        leadership = await win_election(etcd, self._config.cluster_name, self._config.name)
+        leadership = await win_election(
+            etcd, self._config.cluster_name, self._config.name, self._preemption.should_preempt
+        )
         logger.info("elected at epoch %d", leadership.epoch)
         self._endpoint.epoch = leadership.epoch
         self._term = Term(self._config, self._store, etcd, leadership, self._gateways)
@@ -64,6 +71,7 @@ class CoordinatorServer:
             raise
         except* Exception:
             logger.exception("resigning after an internal error")
+        self._preemption.record_term_end()
 
     def _dispatch_event(self, event: Event) -> None:
         if self._term:

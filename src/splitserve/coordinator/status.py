@@ -13,7 +13,10 @@ def describe_worker(membership: Membership, worker: Worker) -> WorkerStatus:
     group = membership.get_group(worker.worker_id)
     lag_tokens = group.replicas[worker.worker_id].lag_tokens if group else 0
     state, detail = _get_state(worker, group)
-    return WorkerStatus(worker.record.name, worker.record.address, state, detail, lag_tokens)
+    is_silent = group is not None and group.detector.is_silent(worker.worker_id)
+    is_reachable = not is_silent and (worker.disconnection is None or state == "refused")
+    record = worker.record
+    return WorkerStatus(record.name, record.address, state, detail, lag_tokens, is_reachable)
 
 
 def describe_shards(membership: Membership) -> list[ShardStatus]:

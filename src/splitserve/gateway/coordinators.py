@@ -19,6 +19,7 @@ from splitserve.rpc.session_messages import (
     Announcement,
     ClusterStatus,
     FromGateway,
+    OutageReport,
     Refused,
     SessionSnapshot,
     SessionUpdate,
@@ -178,6 +179,18 @@ class CoordinatorPool:
             for exchange in list(self._exchanges.values()):
                 exchange.handle_outage(outage, is_expired=_is_hold_expired(outage, exchange.held_s))
                 exchange.held_s += elapsed_s
+        self._report_outage()
+
+    def _report_outage(self) -> None:
+        """Tell the standbys what the active coordinator cannot reach, in case they can."""
+        if status := self.get_status():
+            addresses = [worker.address for worker in status.workers if not worker.is_reachable]
+            is_cut_off = status.state == "unavailable" and bool(addresses)
+        else:
+            addresses, is_cut_off = [], len(self._peers) < self._coordinator_count
+        for connection, peer in self._peers.items():
+            if is_cut_off and peer.announcement.status is None:
+                connection.send_message(OutageReport(addresses))
 
     def _select_active(self) -> None:
         previous, previous_term = self._active, self._highest_term

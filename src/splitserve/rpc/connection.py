@@ -55,6 +55,16 @@ class Handler(Protocol):
         """Called once, last, and never from inside `close` or a send method."""
 
 
+class RepliesOnly:
+    """The handler of a connection that only sends requests."""
+
+    def handle_open(self, connection: "Connection") -> None: ...
+
+    def handle_message(self, connection: "Connection", envelope: Envelope) -> None: ...
+
+    def handle_close(self, connection: "Connection") -> None: ...
+
+
 class SenderIdentity(Protocol):
     """The values stamped on each outgoing frame."""
 

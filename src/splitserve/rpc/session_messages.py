@@ -88,6 +88,12 @@ class ChangeWorker(Message):
     address: str | None = None  # Required to add an unknown worker.
 
 
+class OutageReport(Message):
+    """Repeated to the standbys while the active coordinator cannot serve this gateway."""
+
+    unreachable_workers: list[str]  # Addresses. Empty if the gateway itself is cut off.
+
+
 # Coordinator to gateway
 
 
@@ -138,6 +144,7 @@ class WorkerStatus(msgspec.Struct):
     state: WorkerState
     detail: str
     lag_tokens: int  # Tokens whose KV another copy of the shard holds and this one lacks.
+    is_reachable: bool = True
 
 
 class ClusterStatus(msgspec.Struct):
@@ -166,5 +173,6 @@ class Announcement(Message):
 
 
 SessionCommand = OpenSession | GetSession | FinishSession | DeleteSession
-FromGateway = SessionCommand | Unsubscribe | ChangeWorker
+ChannelMessage = SessionCommand | Unsubscribe | ChangeWorker
+FromGateway = ChannelMessage | OutageReport
 ToGateway = Accepted | Refused | SessionSnapshot | SessionUpdates | Announcement

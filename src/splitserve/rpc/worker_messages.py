@@ -117,7 +117,7 @@ class RegisterGraph(Message):
 # Membership
 
 
-class Member(Record):
+class Member(Record, frozen=True):
     """A peer's frame is accepted only from this incarnation, at `join_epoch` or later."""
 
     worker_id: int
@@ -141,7 +141,7 @@ class Configure(Message):
 # Steps and KV blocks
 
 
-class BlockHeader(Record):
+class BlockHeader(Record, frozen=True):
     """The immutable identity of one use of a block.
 
     Parent links replace block tables: a row names only the block that it writes.
@@ -154,7 +154,7 @@ class BlockHeader(Record):
     tag: int  # Opaque to the worker; it tells a new coordinator whose tokens these are.
 
 
-class Segment(Record):
+class Segment(Record, frozen=True):
     """Consecutive rows of one sequence within one block."""
 
     block: int
@@ -195,7 +195,7 @@ class StepRejected(Message):
     block_states: bytes  # BLOCK_STATE of every block that failed the check.
 
 
-class BlockCopy(Record):
+class BlockCopy(Record, frozen=True):
     source: int
     source_generation: int
     token_count: int  # The worker copies fewer if fewer are valid.
@@ -234,7 +234,7 @@ class Poll(Message):
     probe: list[int]  # Members to ping, which then list this worker in `Report.probed_by`.
 
 
-class FinishedStep(Record):
+class FinishedStep(Record, frozen=True):
     step_id: int
     row_count: int
     duration_us: int  # On the device, without the time in the queue.

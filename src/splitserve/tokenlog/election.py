@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import secrets
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from splitserve.tokenlog.etcd import EtcdClient
@@ -37,11 +38,16 @@ class Leadership:
         return self.record.cluster_id
 
 
-async def win_election(client: EtcdClient, cluster_name: str, node_name: str) -> Leadership:
-    """Wait as a standby until this process is the leader of `cluster_name`."""
+async def win_election(
+    client: EtcdClient,
+    cluster_name: str,
+    node_name: str,
+    should_preempt: Callable[[], bool] = lambda: False,
+) -> Leadership:
+    """Become the leader of `cluster_name`, once its leader is silent or `should_preempt` holds."""
     keys = KeySpace(cluster_name)
     while True:
-        previous = await _wait_for_leader_timeout(client, keys)
+        previous = await _wait_for_leader_timeout(client, keys, should_preempt)
         record = LeaderRecord(
             cluster_id=previous.cluster_id if previous else secrets.token_hex(8),
             node_name=node_name,
@@ -54,7 +60,9 @@ async def win_election(client: EtcdClient, cluster_name: str, node_name: str) ->
             return Leadership(keys, record, revision, await _read_state(client, keys, revision))
 
 
-async def _wait_for_leader_timeout(client: EtcdClient, keys: KeySpace) -> LeaderRecord | None:
+async def _wait_for_leader_timeout(
+    client: EtcdClient, keys: KeySpace, should_preempt: Callable[[], bool]
+) -> LeaderRecord | None:
     """Return the leader record once it has stopped changing, or None at once for a new log."""
     last_observation = None
     last_poll_time = unchanged_s = 0.0
@@ -69,7 +77,7 @@ async def _wait_for_leader_timeout(client: EtcdClient, keys: KeySpace) -> Leader
             unchanged_s += min(now - last_poll_time, MAX_COUNTED_INTERVAL_S)
         else:
             unchanged_s = 0.0
-        if unchanged_s >= TAKEOVER_TIMEOUT_S:
+        if unchanged_s >= TAKEOVER_TIMEOUT_S or should_preempt():
             return decode_record(keys.leader, response.kvs[0].value, LeaderRecord)
         last_observation, last_poll_time = observation, now
         await asyncio.sleep(POLL_INTERVAL_S)
