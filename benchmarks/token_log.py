@@ -189,6 +189,7 @@ async def run_benchmark(
             await term.measure_full_load("full load", workload, 14.8)
             term.task.cancel()
             term = await measure_takeover(client, workload, retention_s)
+            gc.collect()  # Frees the previous term, which a real standby never had.
         for _ in range(run_count):
             await measure_leader_faults(cluster, term, workload)
         await print_sizes(client)

@@ -58,6 +58,8 @@ class LogCluster(contextlib.ExitStack):
         self.credentials = create_credentials(directory / "credentials")
         self.ports = {name: (reserve_port(self), reserve_port(self)) for name in NAMES}
         self.processes = {}
+        for name in NAMES:  # Each member preallocates 128 MB, and pytest keeps old directories.
+            self.callback(shutil.rmtree, directory / name, ignore_errors=True)
         self.callback(lambda: self.kill_nodes(*self.processes))
         for name in NAMES:
             self.start_node(name, "--create", *arguments)

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import time
 
 import msgspec
 import pytest
@@ -18,7 +19,7 @@ from splitserve.tokenlog.entries import (
 )
 from splitserve.tokenlog.etcd import EtcdError
 from splitserve.tokenlog.etcd_messages import RangeResponse, Response, select_prefix
-from splitserve.tokenlog.log import DamagedRecordError, LeadershipLostError
+from splitserve.tokenlog.log import LeadershipLostError
 from splitserve.tokenlog.reader import SnapshotReader
 from tests.tokenlog.harness import (
     Coordinator,
@@ -57,6 +58,18 @@ async def test_one_of_several_candidates_wins(client):
     coordinator = Coordinator(client, winner.result(), 3600)
     await asyncio.sleep(2 * election.TAKEOVER_TIMEOUT_S)
     for task in (*standbys, coordinator.task):
+        assert task.cancel()
+
+
+async def test_standby_does_not_count_its_own_pause(client):
+    leadership = await win_election(client, "test", "node")
+    standby = asyncio.create_task(win_election(client, "test", "standby"))
+    await asyncio.sleep(0.1)
+    time.sleep(election.TAKEOVER_TIMEOUT_S)
+    await asyncio.sleep(0.1)
+    coordinator = Coordinator(client, leadership, 3600)
+    await coordinator.commit_entries(create_entry(1))
+    for task in (standby, coordinator.task):
         assert task.cancel()
 
 
@@ -177,7 +190,7 @@ async def test_chunks_of_an_interrupted_opening_are_collected(client):
 
 
 @pytest.mark.parametrize("kind", ["chunk", "index", "session"])
-async def test_damaged_record_is_reported_by_key(client, kind):
+async def test_damaged_record_is_reported_by_key_and_affects_one_session(client, caplog, kind):
     async with run_coordinator(client) as coordinator:
         await coordinator.commit_entries(create_entry(1), *create_tokens(1, 0, 3))
         await coordinator.wait_for_key_counts(batch=0)
@@ -186,9 +199,9 @@ async def test_damaged_record_is_reported_by_key(client, kind):
         value = item.value[:-2] + bytes([item.value[-2] ^ 1]) + item.value[-1:]
         await client.send_request("kv/put", {"key": item.key, "value": value}, Response)
         await coordinator.commit_entries(create_entry(2))
-        with pytest.raises(DamagedRecordError, match=f"{item.key.decode()} has a wrong checksum"):
-            await coordinator.log.load_sessions(["session-1"])
-        assert await coordinator.load_tokens(2) == []
+        sessions = await coordinator.log.load_sessions(["session-1", "session-2"])
+        assert list(sessions) == ["session-2"]
+        assert f"{item.key.decode()} has a wrong checksum" in caplog.text
 
 
 async def test_invalid_entries_are_never_committed(client):

@@ -1,5 +1,6 @@
 """The `log` command, the supervisor's decisions, and an etcd that has no supervisor."""
 
+import asyncio
 import contextlib
 import ssl
 import subprocess
@@ -17,7 +18,7 @@ from splitserve.tokenlog.etcd_messages import RangeResponse, Response
 from splitserve.tokenlog.install import find_etcd
 from splitserve.tokenlog.member.config import MemberConfig, parse_members
 from splitserve.tokenlog.member.directory import LogPosition, lock_directory
-from splitserve.tokenlog.member.peers import Running, Stopped, select_resuming_members
+from splitserve.tokenlog.member.peers import Running, Stopped, select_resuming_members, serve_state
 from tests.tokenlog.harness import (
     TIMEOUT_S,
     LogCluster,
@@ -50,6 +51,21 @@ NEW = Stopped(LogPosition(term=3, entry_index=800))
 )
 def test_selection_of_resuming_members(states, expected_names):
     assert select_resuming_members(dict(zip("abc", states, strict=False))) == set(expected_names)
+
+
+async def test_connection_that_outlives_the_state_server_gets_no_state(tmp_path):
+    credentials = create_credentials(tmp_path)
+    with contextlib.ExitStack() as stack:
+        port = reserve_port(stack)
+        members = parse_members([f"a=127.0.0.1:1:{port}"], credentials)
+        config = MemberConfig("a", tmp_path, "127.0.0.1", 1, port, members, credentials, 300, 3600)
+        async with serve_state(config, NEW):
+            reader, writer = await asyncio.open_connection("127.0.0.1", port)
+            await asyncio.sleep(0.1)  # The server accepts, and waits for the TLS handshake.
+        await writer.start_tls(credentials.create_client_context())
+        writer.write(b"GET /splitserve/v1/members/a HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        assert b"503" in await reader.readline()
+        writer.close()
 
 
 async def test_log_position_matches_etcd(cluster):

@@ -15,10 +15,9 @@ from splitserve.tokenlog.entries import EpochAdvanced, LogEntry, StoredSession
 from splitserve.tokenlog.etcd import EtcdClient
 from splitserve.tokenlog.etcd_messages import KeyValue, select_prefix
 from splitserve.tokenlog.keys import BUCKET_COUNT, parse_key_suffix
-from splitserve.tokenlog.reader import SnapshotReader, split_sequence
+from splitserve.tokenlog.reader import SnapshotReader, skip_damaged_session, split_sequence
 from splitserve.tokenlog.records import (
     BatchRecord,
-    DamagedRecordError,
     IndexRecord,
     SegmentMap,
     decode_record,
@@ -26,7 +25,7 @@ from splitserve.tokenlog.records import (
 from splitserve.tokenlog.transaction import LeadershipLostError
 from splitserve.tokenlog.writer import MAX_ENTRY_COUNT, LogWriter
 
-__all__ = ["DamagedRecordError", "LeadershipLostError", "LogListener", "TokenLog"]
+__all__ = ["LeadershipLostError", "LogListener", "TokenLog"]
 
 logger = logging.getLogger(__name__)
 
@@ -90,7 +89,7 @@ class TokenLog:
             raise errors.exceptions[0] from None
 
     async def load_sessions(self, session_ids: Sequence[str]) -> dict[str, StoredSession]:
-        """Return the committed state of the sessions that exist. Requires `run` to be running."""
+        """Return the committed state of each intact session. Requires `run` to be running."""
         groups = await self._read_in_groups(
             session_ids, lambda group: self._create_reader().find_tags(group)
         )
@@ -148,11 +147,8 @@ class TokenLog:
 
         for prefix in map(self._keys.get_index_prefix, range(BUCKET_COUNT)):
             async for item in self._scan_prefix(prefix, SCAN_PAGE_SIZE):
-                try:
+                with skip_damaged_session():
                     record = decode_record(item.key, item.value, IndexRecord)
-                except DamagedRecordError as error:
-                    logger.error("%s; its session cannot be loaded and will not expire", error)
-                else:
                     self._catalog.record_lookup(record.tag, record)
         self._catalog.mark_complete()
 
@@ -219,8 +215,10 @@ class TokenLog:
             (page,) = await self._client.retry_operation(
                 lambda: self._create_reader().read_ranges([selection])
             )
-            for item in page:
-                yield item
+            for group in split_sequence(page, READ_GROUP_SIZE):
+                for item in group:
+                    yield item
+                await asyncio.sleep(0)
             if len(page) < page_size:
                 return
             selection["key"] = page[-1].key + b"\0"

@@ -3,7 +3,10 @@
 Any member that has applied the revision can answer, and none can answer with stale data.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+import contextlib
+import itertools
+import logging
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -29,6 +32,8 @@ from splitserve.tokenlog.records import (
     decode_record,
 )
 
+logger = logging.getLogger(__name__)
+
 READ_HEDGE_DELAY_S = 0.3
 
 ItemT = TypeVar("ItemT")
@@ -36,6 +41,15 @@ ItemT = TypeVar("ItemT")
 
 def split_sequence(items: Sequence[ItemT], size: int) -> list[Sequence[ItemT]]:
     return [items[offset : offset + size] for offset in range(0, len(items), size)]
+
+
+@contextlib.contextmanager
+def skip_damaged_session() -> Iterator[None]:
+    """Log the error instead of raising it, so that one session cannot stop every coordinator."""
+    try:
+        yield
+    except DamagedRecordError as error:
+        logger.error("%s; sessions that need it are reported as not found", error)
 
 
 class SnapshotReader:
@@ -64,11 +78,12 @@ class SnapshotReader:
 
     async def read_indexes(self, tags: Sequence[int]) -> dict[int, IndexRecord]:
         results = await self.read_ranges(select_key(self._keys.get_index_key(tag)) for tag in tags)
-        return {
-            tag: decode_record(item.key, item.value, IndexRecord)
-            for tag, items in zip(tags, results, strict=True)
-            for item in items
-        }
+        indexes = {}
+        for item in itertools.chain(*results):
+            with skip_damaged_session():
+                index = decode_record(item.key, item.value, IndexRecord)
+                indexes[index.tag] = index
+        return indexes
 
     async def read_sessions(
         self, indexes: Mapping[int, IndexRecord], tail: Mapping[int, Segment]
@@ -77,23 +92,28 @@ class SnapshotReader:
         results = await self.read_ranges(
             select_prefix(self._keys.get_session_prefix(tag)) for tag in indexes
         )
-        digests = {tag: index.split_digests() for tag, index in indexes.items()}
-        chunks = await self._read_chunks(list(set().union(*digests.values())))
-        return [
-            self._assemble_session(
-                tag, b"".join(chunks[digest] for digest in digests[tag]), items, tail.get(tag)
-            )
-            for tag, items in zip(indexes, results, strict=True)
-        ]
+        chunk_keys = {
+            tag: [self._keys.get_chunk_key(digest) for digest in index.split_digests()]
+            for tag, index in indexes.items()
+        }
+        chunks = await self._read_chunks(list(set().union(*chunk_keys.values())))
+        sessions = []
+        for tag, items in zip(indexes, results, strict=True):
+            if all(key in chunks for key in chunk_keys[tag]):
+                prompt = b"".join(chunks[key] for key in chunk_keys[tag])
+                with skip_damaged_session():
+                    sessions.append(self._assemble_session(tag, prompt, items, tail.get(tag)))
+        return sessions
 
-    async def _read_chunks(self, digests: Sequence[bytes]) -> dict[bytes, bytes]:
+    async def _read_chunks(self, keys: Sequence[bytes]) -> dict[bytes, bytes]:
+        """Return the content of each intact chunk by key."""
         chunks = {}
-        for group in split_sequence(digests, MAX_OPERATION_COUNT):
-            keys = [self._keys.get_chunk_key(digest) for digest in group]
-            results = await self.read_ranges(map(select_key, keys))
-            for digest, key, items in zip(group, keys, results, strict=True):
-                record = decode_record(key, _get_first_value(key, items), ChunkRecord)
-                chunks[digest] = unpack_chunk(record)
+        for group in split_sequence(keys, MAX_OPERATION_COUNT):
+            results = await self.read_ranges(map(select_key, group))
+            for key, items in zip(group, results, strict=True):
+                with skip_damaged_session():
+                    record = decode_record(key, _get_first_value(key, items), ChunkRecord)
+                    chunks[key] = unpack_chunk(record)
         return chunks
 
     def _assemble_session(

@@ -36,12 +36,13 @@ CHECKPOINT_INTERVAL_S = 5.0
 
 # Limits per transaction. Together they stay below etcd's defaults of 128 operations and 1.5 MiB.
 MAX_ENTRY_COUNT = 2000
-MAX_ENTRY_OPERATION_COUNT = 60
+MAX_ENTRY_OPERATION_COUNT = 40
 MAX_ENTRY_BYTE_COUNT = 256 * 1024
 MAX_RECORD_SIZE = 1024 * 1024
-MAX_EXPIRY_COUNT = 4  # Three operations each.
-MAX_CHECKPOINT_COUNT = 12  # Two operations each.
-MAX_CHUNK_DELETION_COUNT = 24
+MAX_CHECKPOINT_COUNT = 16  # Two operations each.
+# Removing a session takes as many operations as opening it, so cleanup keeps up at any load.
+MAX_CLEANUP_OPERATION_COUNT = 48
+OPERATIONS_PER_REMOVAL = 3
 
 
 class Batch(FencedTransaction):
@@ -110,10 +111,8 @@ class LogWriter:
             batch.entry_count += 1
         batch.has_backlog = bool(self.queue) and not batch.needs_lookup
         entry_operation_count = len(batch.operations)
-        self._add_expiry(batch, now, is_loaded)
         self._add_checkpoint(batch, now)
-        for digest in self._catalog.pop_unreferenced_digests(MAX_CHUNK_DELETION_COUNT):
-            batch.delete_keys(select_key(self._keys.get_chunk_key(digest)))
+        self._add_cleanup(batch, now, is_loaded)
         batch.has_maintenance = len(batch.operations) > entry_operation_count
         if batch.segments or batch.removed_tags:
             batch.put_record(self._keys.get_batch_key(batch.leader.sequence), batch.build_record())
@@ -202,12 +201,18 @@ class LogWriter:
         batch.segments.pop(tag, None)
         batch.removed_tags.append(tag)
 
-    def _add_expiry(self, batch: Batch, now: float, is_loaded: Callable[[int], bool]) -> None:
+    def _add_cleanup(self, batch: Batch, now: float, is_loaded: Callable[[int], bool]) -> None:
+        """Delete unreferenced chunks, then expired sessions."""
+
         def is_in_use(tag: int) -> bool:
             is_in_batch = tag in batch.segments or tag in batch.opened_tags
             return is_in_batch or tag in self.tail or is_loaded(tag)
 
-        batch.expired_tags = self._catalog.pop_expired_tags(now, MAX_EXPIRY_COUNT, is_in_use)
+        digests = self._catalog.pop_unreferenced_digests(MAX_CLEANUP_OPERATION_COUNT)
+        for digest in digests:
+            batch.delete_keys(select_key(self._keys.get_chunk_key(digest)))
+        limit = (MAX_CLEANUP_OPERATION_COUNT - len(digests)) // OPERATIONS_PER_REMOVAL
+        batch.expired_tags = self._catalog.pop_expired_tags(now, limit, is_in_use)
         for tag in batch.expired_tags:
             self._remove_session(batch, tag)
 

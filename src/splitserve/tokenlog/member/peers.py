@@ -61,10 +61,14 @@ def select_resuming_members(states: Mapping[str, MemberState]) -> set[str]:
 
 @asynccontextmanager
 async def serve_state(config: MemberConfig, state: Stopped) -> AsyncIterator[None]:
+    is_current = True
+
     async def handle_request(request: web.BaseRequest) -> web.Response:
-        if request.path == _STATE_PATH.format(name=config.name):
+        if is_current and request.path == _STATE_PATH.format(name=config.name):
             return web.Response(body=msgspec.json.encode(state))
-        return web.Response(status=503)  # Raft traffic for the stopped member.
+        response = web.Response(status=503)
+        response.force_close()  # So that the sender's next request can reach etcd.
+        return response
 
     runner = web.ServerRunner(web.Server(handle_request, access_log=None), shutdown_timeout=0.1)
     await runner.setup()
@@ -73,6 +77,7 @@ async def serve_state(config: MemberConfig, state: Stopped) -> AsyncIterator[Non
         await web.TCPSite(runner, config.host, config.peer_port, ssl_context=context).start()
         yield
     finally:
+        is_current = False  # A connection that is in its TLS handshake survives the cleanup.
         await runner.cleanup()
 
 

@@ -165,8 +165,10 @@ def _describe_remedy(states: Mapping[str, peers.MemberState]) -> str:
         )
     if peers.can_create_cluster(states):
         return "no member has data. For a new cluster, run this command with --create on every node"
+    empty_names = sorted(name for name, state in states.items() if state == peers.Stopped(None))
+    if not empty_names:
+        return "the other members have no quorum yet. Check their logs and the links between them"
     return (
-        "all members respond but have no quorum. If most of them have lost their data, run the "
-        "command of the one with the newest data once with --force-new-cluster. "
-        f"Members: {dict(sorted(states.items()))}"
+        f"there is no quorum, and no usable data on {', '.join(empty_names)}. If a majority has "
+        "lost its data, run the command of a node that has data once with --force-new-cluster"
     )
