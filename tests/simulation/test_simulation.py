@@ -22,6 +22,11 @@ def test_promises_hold_under_random_faults(first_seed):
         assert world.leader.core.get_status().state != "unavailable"
 
 
+@pytest.mark.parametrize("seed", [534, 691])
+def test_worker_that_changes_shard_drops_its_deferred_kv_writes(seed):
+    assert run_seed(seed).leader.core.membership.eviction_count >= 2
+
+
 def test_a_seed_determines_the_whole_run():
     first, second = run_seed(1), run_seed(1)
     assert first.log.sessions

@@ -62,6 +62,7 @@ class CoordinatorServer:
         )
         logger.info("elected at epoch %d", leadership.epoch)
         self._endpoint.epoch = leadership.epoch
+        self._store.sent_bytes = 0
         self._term = Term(self._config, self._store, etcd, leadership, self._gateways)
         try:
             await self._term.run()

@@ -42,6 +42,7 @@ class WorkerCore:
         replica, self.replica = self.replica, None
         if replica:
             self._empty_table.change_count = replica.cache.table.change_count + 1
+            replica.cache.discard_deferred_changes()
         return replica
 
     def attach_pool(self, replica: KvReplica, now: float) -> None:
@@ -50,6 +51,9 @@ class WorkerCore:
 
     def attach_empty_pool(self, handle: str, layout: KvLayout, now: float) -> None:
         self.detach_pool()
+        # Steps that were admitted for another shard must not run on this pool.
+        self.membership.leave_group()
+        self._steps.drop_fenced_steps()
         cache = KvCache(self._storage, handle, layout, self._empty_table.change_count)
         self.attach_pool(KvReplica(self._effects, self.membership, cache), now)
 

@@ -79,6 +79,10 @@ class KvCache:
         elif len(self._deferred_changes) < MAX_DEFERRED_CHANGES:
             self._deferred_changes.append(apply_change)
 
+    def discard_deferred_changes(self) -> None:
+        """Call this when the pool is detached, because the changes would land in its successor."""
+        self._deferred_changes.clear()
+
     def write_payload(self, payload: KvPayload) -> None:
         """Append the part of each range that continues its block's valid positions."""
         if not self._is_well_formed(payload):

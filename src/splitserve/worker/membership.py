@@ -2,6 +2,8 @@
 
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from splitserve.rpc.worker_messages import Configure, Hello, Member, Step
 from splitserve.worker.interface import CommandError
 
@@ -50,6 +52,10 @@ class Membership:
         self._own_member = own_member if is_listed else None
         self.peers = members if is_listed else {}
         self._peers_by_incarnation = {peer.incarnation: peer for peer in self.peers.values()}
+
+    def leave_group(self) -> None:
+        """Fence this worker until its next `Configure`."""
+        self.set_configuration(replace(self.configuration, members=[]))
 
     def find_sender(self, origin: Origin) -> Member | None:
         """Return the peer that sent a frame, or None if either end is fenced."""
