@@ -107,6 +107,15 @@ def test_silent_replica_gets_one_window_and_the_stream_resumes():
     assert replica.get_states() == {39: (1, 64)}
 
 
+def test_short_pause_loses_no_kv_of_a_large_step():
+    network = FakeNetwork(layout=LARGE_KV)
+    source, replica = network.workers
+    source.run_step(create_step(create_chain(range(10)), range(640), block_size=64))
+    network.advance_time(0.2)
+    network.deliver_packets()
+    assert replica.get_states() == source.get_states()
+
+
 class RandomCoordinator:
     """Issues commands regardless of what the workers hold, and reuses blocks that are in use."""
 

@@ -18,7 +18,6 @@ MIN_WINDOW_BYTES = 128 * 2**10  # 26 ms at 40 Mbit/s.
 WINDOW_DURATION_S = 0.025  # On a faster link, the window is what was acknowledged in this time.
 BACKPRESSURE_TIMEOUT_S = 0.06  # The longest that a silent replica delays a step.
 BACKLOG_TIMEOUT_S = 0.25
-MAX_BACKLOG_WINDOWS = 6  # Applies once backpressure has timed out.
 ACK_RETRY_S = 0.1
 
 
@@ -52,9 +51,7 @@ class _ReplicaStream:
 
     def handle_tick(self, now: float) -> None:
         silence_s = self._get_silence(now)
-        if silence_s > BACKLOG_TIMEOUT_S or (
-            silence_s > BACKPRESSURE_TIMEOUT_S and self._is_backlog_above(MAX_BACKLOG_WINDOWS)
-        ):
+        if silence_s > BACKLOG_TIMEOUT_S:
             self._backlog.clear()
         if min(silence_s, now - self._requested_at) > ACK_RETRY_S:
             # The request or its acknowledgement may have been lost with a connection.
@@ -62,15 +59,15 @@ class _ReplicaStream:
             self._send_payload(empty_payload, now, requests_ack=True)
 
     def has_backpressure(self, now: float) -> bool:
-        return self._is_backlog_above(1) and self._get_silence(now) <= BACKPRESSURE_TIMEOUT_S
+        return self._is_backlog_long() and self._get_silence(now) <= BACKPRESSURE_TIMEOUT_S
 
     def _get_silence(self, now: float) -> float:
         is_waiting = self._acknowledged_offset < self._requested_offset
         return now - self._waiting_since if is_waiting else 0.0
 
-    def _is_backlog_above(self, window_count: int) -> bool:
+    def _is_backlog_long(self) -> bool:
         token_count = sum(kv_range.token_count for kv_range in self._backlog)
-        return token_count * self._cache.layout.token_bytes > window_count * self._window_bytes
+        return token_count * self._cache.layout.token_bytes > self._window_bytes
 
     def _send_backlog(self, now: float) -> None:
         while self._backlog and self._sent_offset - self._acknowledged_offset < self._window_bytes:
