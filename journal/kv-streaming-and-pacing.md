@@ -1,0 +1,54 @@
+# KV streaming and pacing
+
+**Problem.** Activations, the KV stream and restoration share one 40 Mbit/s link per worker. Cluster
+figures below are rough: single runs on a busy host.
+
+## The live stream
+
+The first plan was to skip KV once the oldest unacknowledged message exceeded an age. Arithmetic
+ruled it out before it was built: on `large-kv`, a 64-row step computes in about 8 ms and needs
+37 ms of link time, so a healthy replica's lag grows without bound unless steps wait.
+
+Three mechanisms replace it. A byte window bounds what a paused replica can release onto the link.
+A backlog of ranges, read when they are sent, holds the rest and delays steps. Only silence, not lag,
+ends the delay and discards the backlog. A step that waits for the stream is reported as pending but
+not running, so that a paused replica does not make its healthy peer look slow.
+
+On a `large-kv` cluster, two 8,000-token prompts took 5.1 s, about 4.5 MB/s on each 5 MB/s link.
+All 50 status samples were `healthy`, as were all 215 in a run with five prompts (23 s).
+
+The first version also discarded a backlog of more than six windows after only 60 ms of silence. In
+one of six overhead benchmark runs, whose prefill steps produce 1.7 MB of KV each, the replica ended
+with a gap. That rule is the likely cause, though the run left no trace to prove it. A test
+reproduces the loss with one large step and a short pause, so the rule is gone.
+
+## Bulk pacing
+
+Results of the link simulation in `tests/worker/test_pacing.py` at 40 Mbit/s: the transfer's share
+of the link, and the mean queueing of foreground messages. At 80% load, that is 1.4 ms without a
+transfer.
+
+| Window | Idle, 0.3 ms round trip | Idle, 5 ms | 80% load |
+|---|---|---|---|
+| Peak rate of 1 s × (base + 2 ms), 6 KiB requests, at least 12 KiB | above 0.9 | 0.39 | 13.2 ms |
+| Rate of the last 20 ms, window in equal parts, at least 12 KiB | 0.88, 1.0 ms | 0.33, 0.5 ms | 0.20, 11.2 ms |
+| The same, at least 6 KiB | 0.99, 1.6 ms | 0.98, 1.5 ms | 0.20, 5.8 ms |
+| **The same, at least 4 KiB** | 0.99, 1.5 ms | 0.98, 1.6 ms | 0.19, 4.2 ms |
+| At least 4 KiB, with the rate of the last second | 0.99, 1.5 ms | 0.98, 1.6 ms | 0.20, 6.5 ms |
+
+The 4 KiB rows also lower the minimum in link time from 1.5 to 1 ms.
+
+Wrong guesses:
+
+- Keeping 2 ms of link time in flight does not add 2 ms. The queue drains at the spare rate, so at
+  80% load it adds five times as much.
+- With requests of a fixed size, a two-request window never grew enough to admit a third.
+- Reads first rounded their byte limit down to whole tokens, so 4 KiB became one 2,240-byte token on
+  `large-kv`. A restarted worker fetched at about 3.1 MB/s on an idle 5 MB/s link. After rounding up,
+  it fetched 36 MB at about 4.7 MB/s. The host's load also differed between these runs.
+
+On uncapped loopback with TLS, one worker loaded blobs at 69 to 634 MB/s, depending on the host's load.
+
+**Open.** The pacer cannot tell a busy source or scheduling jitter from a queue on the link. Twelve
+workers that load from one coordinator, uncapped, took between about 12 and 40 s; one run with a 20 ms
+target started the whole cluster in 10 s.
