@@ -9,6 +9,7 @@ import numpy as np
 from splitserve.tensor.device import KvLayout
 
 NO_BLOCK = -1
+TRACE_DIGEST_SIZE = 8
 
 
 class Message(msgspec.Struct, array_like=True, tag=True, gc=False):
@@ -44,6 +45,7 @@ class WorkerInfo(Message):
     buffers: dict[str, int]
     kv_pool: str | None
     graphs: list[str]
+    defect: str | None = None  # As in `Report`.
 
 
 class AllocateBuffer(Message):
@@ -168,6 +170,9 @@ class Step(Message):
     """A micro-batch. Each worker on `route` replaces `inputs` with its output and forwards it.
 
     A segment may depend on an earlier segment of the same step.
+
+    Unless `trace` is None, each worker appends one digest of TRACE_DIGEST_SIZE bytes per sampled
+    segment: of its output for that segment's last row, or of the token id.
     """
 
     step_id: int
@@ -176,6 +181,7 @@ class Step(Message):
     headers: list[BlockHeader]  # For the segments that start at the beginning of their block.
     segments: list[Segment]
     inputs: bytes
+    trace: bytes | None = None
 
 
 class StepResult(Message):
@@ -184,6 +190,7 @@ class StepResult(Message):
     step_id: int
     epoch: int  # Of the step.
     outputs: bytes  # One int32 token id per sampled segment.
+    trace: bytes | None = None  # Digests, as [hop][output], if the step had a trace.
 
 
 class StepRejected(Message):
@@ -221,6 +228,10 @@ class FetchBlocks(Message):
     blocks: list[tuple[int, int]]  # (block, generation)
 
 
+class Scrub(Message):
+    """Verify all weights and full KV blocks and repeat the self-test now, without pacing."""
+
+
 # Progress
 
 BLOCK_STATE = np.dtype([("block", "<i4"), ("generation", "<i8"), ("valid_length", "<i2")])
@@ -242,9 +253,11 @@ class FinishedStep(Record, frozen=True):
 
 
 class Report(Message):
+    """While a checkpoint is being restored, `change_count` is 0 and no block is listed."""
+
     poll_id: int
     configuration_version: int
-    change_count: int  # At least 1; it grows with each change to any block.
+    change_count: int  # It starts at 1, and grows with each change to any block.
     block_states: bytes  # BLOCK_STATE of the blocks changed after `since`; for 0, of those in use.
     headers: list[BlockHeader] | None  # Of the blocks in use if `since` was 0, else None.
     pending_steps: list[int]  # Received and not finished, oldest first.
@@ -255,6 +268,7 @@ class Report(Message):
     fetch_backlog: int  # Blocks left in the catch-up queue.
     step_count: int
     overrun_count: int  # Steps whose kernels outlasted the emulated step time.
+    defect: str | None = None  # Why the worker runs no steps and sends no KV until it restarts.
 
 
 DeviceCommand = (
@@ -267,6 +281,6 @@ DeviceCommand = (
     | SetKvPool
     | RegisterGraph
 )
-ControlMessage = Configure | Step | CopyBlocks | DropBlocks | FetchBlocks | Poll
+ControlMessage = Configure | Step | CopyBlocks | DropBlocks | FetchBlocks | Scrub | Poll
 WorkerEvent = StepResult | StepRejected | Report
 FromWorker = WorkerEvent | WorkerInfo | Done | Data | ReadBlob
