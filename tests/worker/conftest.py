@@ -4,6 +4,8 @@ import pytest
 
 from splitserve.tensor.cpu import CpuDevice
 from splitserve.worker.blob_store import BlobStore
+from splitserve.worker.checkpoint_file import CheckpointStore
+from splitserve.worker.checkpointer import Checkpointer
 from splitserve.worker.server import WorkerServer
 from tests.worker.socket_harness import WorkerClient
 
@@ -13,14 +15,19 @@ async def start_worker(tmp_path):
     """Return a function that starts a worker on a free port and returns its accepted client."""
     tasks = []
 
-    async def start_worker():
+    async def start_worker(directory=None, *, has_checkpoints=True):
         worker_id = len(tasks)
-        store = BlobStore(tmp_path / str(worker_id), 2**30)
-        server = WorkerServer(CpuDevice(32 * 2**20, 1), store, None, None)
+        directory = directory or tmp_path / str(worker_id)
+        device, store = CpuDevice(32 * 2**20, 1), BlobStore(directory, 2**30)
+        checkpoint_store = CheckpointStore(directory)
+        checkpointer = Checkpointer(checkpoint_store, is_enabled=has_checkpoints)
+        server = WorkerServer(device, store, checkpointer, None, None)
         listener = await server.listen("127.0.0.1", 0)
         tasks.append(asyncio.create_task(server.serve_forever(listener)))
         address = f"127.0.0.1:{listener.sockets[0].getsockname()[1]}"
         client = await WorkerClient(address, worker_id).connect()
+        client.device, client.checkpoint_path = device, checkpoint_store.path
+        client.get_cache = lambda: server._core.replica.cache
         await client.send_hello()
         return client
 

@@ -24,6 +24,12 @@ from tests.worker.core_harness import decode_states
 TIMEOUT_S = 30
 
 
+async def wait_until(predicate):
+    async with asyncio.timeout(TIMEOUT_S):
+        while not predicate():
+            await asyncio.sleep(0.01)
+
+
 class WorkerClient:
     def __init__(self, address, worker_id=0, incarnation=None, credentials=None):
         self.address = address
@@ -54,9 +60,13 @@ class WorkerClient:
         await self.send_request(LoadBlob(digest, len(data), handle, offset, peers))
         return digest
 
+    async def set_kv_pool(self, handle, layout):
+        await self.send_request(SetKvPool(handle, layout))
+        return await self.wait_for_report(lambda report: report.change_count)
+
     async def load_shard(self, shard):
         self.graph = blake3(shard.encoded_graph).hexdigest()
-        await self.send_request(SetKvPool(self.graph, shard.kv_layout))
+        await self.set_kv_pool(self.graph, shard.kv_layout)
         for buffer in shard.buffers:
             await self.send_request(AllocateBuffer(buffer.handle, buffer.size))
             for blob in buffer.blobs:
@@ -83,10 +93,14 @@ class WorkerClient:
     async def get_event(self):
         return await asyncio.wait_for(self.events.get(), TIMEOUT_S)
 
-    async def wait_for_states(self, expected):
+    async def wait_for_report(self, predicate):
         async with asyncio.timeout(TIMEOUT_S):
-            while await self.get_states() != expected:
+            while not predicate(report := await self.get_report()):
                 await asyncio.sleep(0.01)
+        return report
+
+    async def wait_for_states(self, expected):
+        await self.wait_for_report(lambda report: decode_states(report.block_states) == expected)
 
     async def wait_for_link(self, receiver):
         async with asyncio.timeout(TIMEOUT_S):

@@ -35,7 +35,7 @@ async def client(start_worker):
     client = await start_worker()
     await client.send_request(AllocateBuffer("a", SIZE))
     await client.send_request(SetTensor("a", 0, DATA))
-    await client.send_request(POOL)
+    await client.set_kv_pool(POOL.handle, POOL.layout)
     client.send_message(CopyBlocks([BlockCopy(0, 0, 0, *create_chain([1]))]))
     await client.get_report()
     return client

@@ -14,6 +14,7 @@ from splitserve.rpc.worker_messages import Done, FetchBlocks
 from splitserve.worker.peer_messages import KvAppend, KvPayload, KvRange
 from tests.worker.core_harness import create_chain, create_step, list_keys
 from tests.worker.socket_harness import WorkerClient
+from tests.worker.stored_blocks import flip_bit
 
 MODEL = "synthetic:tiny"
 BLOCK_SIZE = 16
@@ -93,3 +94,20 @@ async def test_altered_data_is_used_only_without_the_fence(
     if kind == "activations" and not is_fenced:
         await receiver.get_event()
     assert (await generate_tokens(clients, (2, 3), PROMPT, 0, 12) == expected_tokens) == is_fenced
+
+
+async def test_traces_of_two_routes_differ_from_the_hop_that_miscomputes(clients):
+    async def get_trace(route, trace=b""):
+        step = create_step(CHAIN, PROMPT, route=route, block_size=BLOCK_SIZE)
+        step.segments[0] = replace(step.segments[0], sampling=step.segments[-1].sampling)
+        clients[route[0]].send_message(replace(step, trace=trace))
+        result = await clients[route[-1]].get_event()
+        return result.trace and np.frombuffer(result.trace, np.uint64).reshape(2, 2)
+
+    await connect_workers(clients, has_streaming=False)
+    assert await get_trace((0, 1), trace=None) is None
+    expected = await get_trace((0, 1))
+    assert (await get_trace((2, 3)) == expected).all()
+    run_graph = clients[2].device.run_graph
+    clients[2].device.run_graph = lambda *arguments: flip_bit(run_graph(*arguments), -32)
+    assert (await get_trace((2, 3)) == expected)[0].tolist() == [True, False]

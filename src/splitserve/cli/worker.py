@@ -33,7 +33,7 @@ def run_worker(
         Path | None,
         typer.Option(
             "--dir",
-            help="The directory of the weight cache.",
+            help="The directory of the weight cache and the KV checkpoint.",
             show_default="~/.cache/splitserve/worker-PORT",
         ),
     ] = None,
@@ -49,6 +49,10 @@ def run_worker(
     cache_size: Annotated[
         str, typer.Option(metavar="SIZE", help="The limit for the weight cache on disk.")
     ] = "64GiB",
+    kv_checkpoints: Annotated[
+        bool,
+        typer.Option(help="Keep full KV blocks on disk, so that a restart does not lose them."),
+    ] = True,
     # Reproduces the timing of a large model with a small one. It is off because it only slows a
     # worker down; turn it on for benchmarks. See journal/step-overhead.md.
     step_time: Annotated[
@@ -61,6 +65,8 @@ def run_worker(
 ) -> None:
     """Run a worker. A coordinator gives it a shard."""
     from splitserve.worker.blob_store import BlobStore
+    from splitserve.worker.checkpoint_file import CheckpointStore
+    from splitserve.worker.checkpointer import Checkpointer
     from splitserve.worker.device_thread import parse_step_time
     from splitserve.worker.server import WorkerServer, serve_worker
 
@@ -68,13 +74,17 @@ def run_worker(
     require_credentials(host, loaded_credentials)
     memory_limit = _get_default_memory_limit() if memory is None else parse_size(memory)
     emulated_time = None if step_time is None else parse_step_time(step_time)
-    store = BlobStore(directory or _get_default_directory(port), parse_size(cache_size))
+    directory = directory or _get_default_directory(port)
+    store = BlobStore(directory, parse_size(cache_size))
+    checkpointer = Checkpointer(CheckpointStore(directory), is_enabled=kv_checkpoints)
 
     # Loading the kernels can take seconds, so the options are checked first.
     from splitserve.tensor.cpu import CpuDevice
 
     device = CpuDevice(memory_limit, threads)
-    create_server = partial(WorkerServer, device, store, loaded_credentials, emulated_time)
+    create_server = partial(
+        WorkerServer, device, store, checkpointer, loaded_credentials, emulated_time
+    )
     run_node(serve_worker(create_server, host, port))
 
 

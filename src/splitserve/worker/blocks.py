@@ -4,11 +4,36 @@ import struct
 from collections.abc import Iterable
 from itertools import takewhile
 
-from splitserve.rpc.worker_messages import NO_BLOCK, BlockHeader
+from splitserve.rpc.worker_messages import NO_BLOCK, BlockHeader, Record
 
 MAX_BLOCK_SIZE = 2**15 - 1
 _MAX_GENERATION = 2**63 - 1
 _BLOCK_STATE = struct.Struct("<iqh")  # One element of `BLOCK_STATE`.
+
+
+class SealedBlock(Record, frozen=True):
+    """A full block, with the checksum that was taken when it filled."""
+
+    header: BlockHeader
+    checksum: int  # XXH3-64 of the data, in the format of `Device.read_kv`.
+
+
+class SealTable:
+    def __init__(self) -> None:
+        self.pending_blocks: set[int] = set()  # Full, and without a checksum so far.
+        self.sealed_blocks: dict[int, SealedBlock] = {}
+        self.changed_blocks: set[int] = set()  # Sealed or unsealed; the checkpointer empties it.
+
+    def seal_block(self, sealed: SealedBlock) -> None:
+        block = sealed.header.block
+        self.pending_blocks.remove(block)
+        self.sealed_blocks[block] = sealed
+        self.changed_blocks.add(block)
+
+    def unseal_block(self, block: int) -> None:
+        self.pending_blocks.discard(block)
+        if self.sealed_blocks.pop(block, None):
+            self.changed_blocks.add(block)
 
 
 class BlockTable:
@@ -17,6 +42,7 @@ class BlockTable:
         self.block_size = block_size
         self.change_count = change_count
         self.headers: dict[int, BlockHeader] = {}  # Of the blocks in use.
+        self.seals = SealTable()
         self._valid_lengths = [0] * block_count
         self._full_generations = [0] * block_count  # 0 unless the block is full.
         self._ancestors: dict[int, tuple[list[int], list[int]]] = {}  # Blocks and generations.
@@ -51,6 +77,7 @@ class BlockTable:
 
     def clear_block(self, block: int) -> None:
         self.headers.pop(block, None)
+        self.seals.unseal_block(block)
         self._ancestors.pop(block, None)
         self._valid_lengths[block] = self._full_generations[block] = 0
         self.mark_changed(block)
@@ -59,6 +86,7 @@ class BlockTable:
         self._valid_lengths[block] = valid_length
         if valid_length == self.block_size:
             self._full_generations[block] = self.headers[block].generation
+            self.seals.pending_blocks.add(block)
             self._ancestors.pop(block, None)
         self.mark_changed(block)
 

@@ -25,10 +25,12 @@ from splitserve.tensor.device import Device, DeviceError
 from splitserve.worker.blob_loader import BlobLoader
 from splitserve.worker.blob_store import BlobStore
 from splitserve.worker.blocks import MAX_BLOCK_SIZE
+from splitserve.worker.checkpointer import Checkpointer
 from splitserve.worker.core import WorkerCore
 from splitserve.worker.device_thread import DeviceThread
 from splitserve.worker.interface import CommandError
 from splitserve.worker.peers import PeerLinks
+from splitserve.worker.weights import WeightBuffers
 
 MAX_READ_BYTES = 4 * 2**20  # A reply is encoded on the event loop.
 MAX_BLOB_BYTES = 64 * 2**20
@@ -47,13 +49,17 @@ class CommandExecutor:
         core: WorkerCore,
         device: Device,
         device_thread: DeviceThread,
+        weights: WeightBuffers,
         store: BlobStore,
+        checkpointer: Checkpointer,
         peers: PeerLinks,
     ) -> None:
         self._core = core
         self._device = device
         self._device_thread = device_thread
+        self._weights = weights
         self._store = store
+        self._checkpointer = checkpointer
         self._peers = peers
         self._loader = BlobLoader(store, peers)
         self._load_slots = asyncio.Semaphore(MAX_CONCURRENT_LOADS)
@@ -73,11 +79,11 @@ class CommandExecutor:
         async with self._order_lock:
             match command:
                 case AllocateBuffer(handle, size):
-                    await self._run_blocking(device.allocate_buffer, handle, size)
+                    await self._run_blocking(self._weights.allocate_buffer, handle, size)
                 case FreeBuffer(handle):
                     await self._run_blocking(self._free_buffer, handle)
                 case SetTensor(handle, offset, data):
-                    await self._run_blocking(device.write_buffer, handle, offset, data)
+                    await self._run_blocking(self._weights.write_buffer, handle, offset, data)
                 case GetTensor(handle, offset, size):
                     _check_range("size", size, MAX_READ_BYTES)
                     return Data(await self._run_blocking(device.read_buffer, handle, offset, size))
@@ -95,7 +101,7 @@ class CommandExecutor:
         return await asyncio.get_running_loop().run_in_executor(self._thread, function, *arguments)
 
     def _free_buffer(self, handle: str) -> None:
-        self._device.free_buffer(handle)
+        self._weights.free_buffer(handle)
         self._store.unpin_blobs(handle)
 
     async def _read_blob(self, read: ReadBlob) -> Data:
@@ -113,14 +119,16 @@ class CommandExecutor:
         async with self._load_slots:
             data = await self._loader.load_blob(blob, coordinator)
             if blob.handle is not None:
-                await self._run_blocking(self._device.write_buffer, blob.handle, blob.offset, data)
+                await self._run_blocking(
+                    self._weights.write_blob, blob.handle, blob.offset, data, blob.digest
+                )
         return Done()
 
     async def _copy_tensor(self, copy: CopyTensor) -> None:
         async def write_chunk(start: int, data: bytes) -> None:
             offset = copy.target_offset + start
             if copy.peer is None or copy.peer == self._core.membership.configuration.worker_id:
-                await self._run_blocking(self._device.write_buffer, copy.target, offset, data)
+                await self._run_blocking(self._weights.write_buffer, copy.target, offset, data)
             else:
                 await self._peers.send_request(copy.peer, SetTensor(copy.target, offset, data))
 
@@ -136,7 +144,7 @@ class CommandExecutor:
 
     async def write_peer_chunk(self, chunk: SetTensor) -> Done:
         """Skips the command order, or two workers that copy to each other would deadlock."""
-        await self._run_blocking(self._device.write_buffer, chunk.handle, chunk.offset, chunk.data)
+        await self._run_blocking(self._weights.write_buffer, chunk.handle, chunk.offset, chunk.data)
         return Done()
 
     async def _set_kv_pool(self, command: SetKvPool) -> None:
@@ -146,16 +154,28 @@ class CommandExecutor:
             return
         if layout:
             _check_range("block_size", layout.block_size, MAX_BLOCK_SIZE)
+            if core.defect:
+                raise CommandError(core.defect)
         previous = core.detach_pool()
+        if layout:
+            self._checkpointer.detach_pool()
+        else:
+            self._checkpointer.delete_checkpoint()
         await self._device_thread.wait_until_idle()
         try:
             await self._run_blocking(self._device.set_kv_pool, layout)
         except DeviceError:
             if previous:
                 core.attach_pool(previous, time.monotonic())
+                self._start_checkpoints(is_new=False)
             raise
         if layout:
             core.attach_empty_pool(handle, layout, time.monotonic())
+            self._start_checkpoints(is_new=True)
+
+    def _start_checkpoints(self, *, is_new: bool) -> None:
+        if replica := self._core.replica:  # None if a defect was found during the command.
+            self._checkpointer.attach_pool(replica.cache, is_new=is_new)
 
     def _check_buffer_range(self, handle: str, offset: int, size: int) -> None:
         buffer_size = self._device.list_buffers().get(handle)

@@ -1,6 +1,14 @@
 """The worker's state machine. Messages and the time go in; sends and graph runs come out."""
 
-from splitserve.rpc.worker_messages import Configure, ControlMessage, Hello, Poll, Report, Step
+from splitserve.rpc.worker_messages import (
+    Configure,
+    ControlMessage,
+    Hello,
+    Poll,
+    Report,
+    Scrub,
+    Step,
+)
 from splitserve.tensor.device import KvLayout
 from splitserve.worker.blocks import BlockTable
 from splitserve.worker.interface import Effects, KvStorage, RunResult
@@ -20,6 +28,7 @@ class WorkerCore:
     def __init__(self, incarnation: int, storage: KvStorage, effects: Effects) -> None:
         self.membership = Membership(incarnation)
         self.replica: KvReplica | None = None
+        self.defect: str | None = None
         self._storage = storage
         self._effects = effects
         self._steps = StepQueue(effects, self.membership)
@@ -37,17 +46,23 @@ class WorkerCore:
             self.detach_pool()
         return has_left_cluster
 
+    def set_defect(self, defect: str) -> None:
+        """Detach the pool permanently. Without it, the worker runs no steps and sends no KV."""
+        self.defect = self.defect or defect
+        self.detach_pool()
+
     def detach_pool(self) -> KvReplica | None:
         """Stop using the KV pool. The device may replace it once every submitted run has ended."""
         replica, self.replica = self.replica, None
         if replica:
             self._empty_table.change_count = replica.cache.table.change_count + 1
-            replica.cache.discard_deferred_changes()
+            replica.cache.detach_storage()
         return replica
 
     def attach_pool(self, replica: KvReplica, now: float) -> None:
-        self.replica = replica
-        replica.update_peers(now)
+        if not self.defect:
+            self.replica, replica.cache.is_attached = replica, True
+            replica.update_peers(now)
 
     def attach_empty_pool(self, handle: str, layout: KvLayout, now: float) -> None:
         self.detach_pool()
@@ -66,6 +81,8 @@ class WorkerCore:
                 self._answer_poll(message, now)
             case Configure():
                 self._apply_configuration(message, now)
+            case Scrub():
+                pass  # The checks need the whole device, so the caller runs them.
             case _ if self.replica:
                 self.replica.handle_command(message, now)
         self._steps.submit_steps(self.replica, now)
@@ -103,13 +120,15 @@ class WorkerCore:
 
     def _answer_poll(self, poll: Poll, now: float) -> None:
         table = self.replica.cache.table if self.replica else self._empty_table
+        is_restoring = self.replica is not None and self.replica.cache.is_restoring
+        changed_blocks = () if is_restoring else table.list_changed_blocks(poll.since)
         running_us, running_row_count = self._steps.measure_running_step(now)
         report = Report(
             poll_id=poll.poll_id,
             configuration_version=self.membership.configuration.version,
-            change_count=table.change_count,
-            block_states=table.encode_states(table.list_changed_blocks(poll.since)),
-            headers=list(table.headers.values()) if poll.since == 0 else None,
+            change_count=0 if is_restoring else table.change_count,
+            block_states=table.encode_states(changed_blocks),
+            headers=list(table.headers.values()) if poll.since == 0 and not is_restoring else None,
             pending_steps=self._steps.list_pending_steps(),
             running_us=running_us,
             running_row_count=running_row_count,
@@ -118,6 +137,7 @@ class WorkerCore:
             fetch_backlog=self.replica.fetcher.backlog if self.replica else 0,
             step_count=self._steps.step_count,
             overrun_count=self._steps.overrun_count,
+            defect=self.defect,
         )
         self._probed_by.clear()
         self._effects.send_to_coordinator(report)

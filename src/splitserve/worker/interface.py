@@ -10,6 +10,12 @@ from splitserve.rpc.worker_messages import WorkerEvent
 from splitserve.tensor.device import Batch, DeviceError
 from splitserve.worker.peer_messages import PeerMessage
 
+CHUNK_BYTES = 256 * 2**10  # What background work copies or hashes before it yields the event loop.
+
+
+class DefectError(Exception):
+    """The worker cannot compute correctly until it restarts."""
+
 
 class CommandError(Exception):
     """The worker refused a request and its state is unchanged."""

@@ -3,22 +3,29 @@
 A valid position never changes, and no block changes while a submitted step has it pinned.
 """
 
+import logging
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 
 import numpy as np
 from numpy.typing import NDArray
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64, xxh3_64_intdigest
 
-from splitserve.rpc.worker_messages import BlockCopy
+from splitserve.rpc.worker_messages import BlockCopy, BlockHeader
 from splitserve.tensor.device import KvLayout
-from splitserve.worker.blocks import BlockTable
-from splitserve.worker.interface import KvStorage
+from splitserve.worker.blocks import BlockTable, SealedBlock
+from splitserve.worker.interface import CHUNK_BYTES, KvStorage
 from splitserve.worker.peer_messages import KvPayload, KvRange
 from splitserve.worker.step_plan import StepPlan
 
+logger = logging.getLogger(__name__)
+
 MAX_DEFERRED_CHANGES = 1024
 ERASE_BATCH_BYTES = 2**20  # Zeroing thousands of blocks at once would delay polls.
+
+
+class BlockUnavailableError(Exception):
+    """A full block was dropped or replaced while it was being read."""
 
 
 class KvCache:
@@ -28,11 +35,14 @@ class KvCache:
         self.handle = handle
         self.layout = layout
         self.table = BlockTable(layout.block_count, layout.block_size, change_count)
+        self.is_attached = True  # Otherwise the storage may hold another pool.
+        self.is_restoring = False
         self._storage = storage
         self._pool_id = xxh3_64_intdigest(handle.encode())
         self._plans: list[StepPlan] = []  # Of the submitted steps.
         self._deferred_changes: deque[Callable[[], None]] = deque()
         self._unerased_ends: dict[int, int] = {}  # By block: where its dropped data ends.
+        self._dropped_generations: dict[int, int] = {}  # By block, the newest; while restoring.
 
     def count_tokens(self, byte_count: int) -> int:
         """Convert bytes to tokens, rounding up."""
@@ -79,8 +89,9 @@ class KvCache:
         elif len(self._deferred_changes) < MAX_DEFERRED_CHANGES:
             self._deferred_changes.append(apply_change)
 
-    def discard_deferred_changes(self) -> None:
-        """Call this when the pool is detached, because the changes would land in its successor."""
+    def detach_storage(self) -> None:
+        """Discard the deferred changes too, because they would land in the next pool."""
+        self.is_attached = False
         self._deferred_changes.clear()
 
     def write_payload(self, payload: KvPayload) -> None:
@@ -124,6 +135,8 @@ class KvCache:
         for block, generation in blocks:
             if 0 < generation == self.table.get_generation(block):
                 self._drop_block(block)
+            else:
+                self._record_drop(block, generation)
         self.erase_dropped_data()
 
     def erase_dropped_data(self) -> None:
@@ -143,6 +156,44 @@ class KvCache:
                 self._unerased_ends[block] = start
                 return
             del self._unerased_ends[block]
+
+    # Checksums and checkpoints. Any other method may be called while a generator is suspended.
+
+    def verify_block(self, header: BlockHeader) -> Iterator[bytes]:
+        """Yield a full block in chunks. Then seal it, or compare it with its checksum.
+
+        Raises `BlockUnavailableError`, also after dropping a block that does not match.
+        """
+        block, block_size, hasher = header.block, self.layout.block_size, xxh3_64()
+        for offset, token_count in self._split_block():
+            is_full = self.table.get_valid_length(block, header.generation) == block_size
+            is_overwritten = any(block in plan.new_headers for plan in self._plans)
+            if not is_full or is_overwritten or not self.is_attached:
+                raise BlockUnavailableError
+            chunk = self._storage.read_kv(_pack_ranges([(block, offset, token_count)]))
+            hasher.update(chunk)
+            if offset + token_count == block_size:
+                self._apply_checksum(SealedBlock(header, hasher.intdigest()))
+            yield chunk
+
+    def restore_block(self, sealed: SealedBlock, data: bytes) -> Iterator[None]:
+        """Write verified data as if a peer had sent it, yielding after each chunk."""
+        header, token_bytes = sealed.header, self.layout.token_bytes
+        block, seals = header.block, self.table.seals
+        for offset, token_count in self._split_block():
+            is_dropped = header.generation <= self._dropped_generations.get(block, 0)
+            if is_dropped or self._is_pinned([block]) or not self.is_attached:
+                return
+            chunk = data[offset * token_bytes : (offset + token_count) * token_bytes]
+            kv_range = KvRange(block, header.generation, offset, token_count)
+            self.write_payload(KvPayload(self._pool_id, [header], [kv_range], chunk))
+            if block in seals.pending_blocks and self.table.headers[block] == header:
+                seals.seal_block(sealed)
+            yield
+
+    def finish_restore(self) -> None:
+        self.is_restoring = False
+        self._dropped_generations.clear()
 
     # Reads
 
@@ -173,7 +224,32 @@ class KvCache:
     def _is_pinned(self, blocks: list[int]) -> bool:
         return any(not plan.pinned_blocks.isdisjoint(blocks) for plan in self._plans)
 
+    def _split_block(self) -> Iterator[tuple[int, int]]:
+        """Yield the offset and the token count of each chunk of a block."""
+        block_size, chunk_size = self.layout.block_size, self.count_tokens(CHUNK_BYTES)
+        for offset in range(0, block_size, chunk_size):
+            yield offset, min(chunk_size, block_size - offset)
+
+    def _apply_checksum(self, actual: SealedBlock) -> None:
+        block, seals = actual.header.block, self.table.seals
+        if block in seals.pending_blocks:
+            seals.seal_block(actual)
+        elif actual.checksum != seals.sealed_blocks[block].checksum:
+            logger.warning("dropping KV block %d: it is damaged in memory", block)
+            # The drop cannot wait for the steps that read the block. It changes no pinned data.
+            self._drop_block(block)
+            for plan in self._plans:
+                if block in plan.pinned_blocks:
+                    plan.damaged_blocks.append(block)
+            raise BlockUnavailableError
+
+    def _record_drop(self, block: int, generation: int) -> None:
+        if self.is_restoring and self.table.is_in_range(block):
+            previous = self._dropped_generations.get(block, 0)
+            self._dropped_generations[block] = max(previous, generation)
+
     def _drop_block(self, block: int) -> None:
+        self._record_drop(block, self.table.get_generation(block))
         self.table.clear_block(block)
         self._unerased_ends[block] = self.layout.block_size
 

@@ -20,6 +20,7 @@ from splitserve.rpc.worker_messages import (
     Hello,
     Message,
     ReadBlob,
+    Scrub,
     SetKvPool,
     SetTensor,
     WorkerEvent,
@@ -27,6 +28,7 @@ from splitserve.rpc.worker_messages import (
 )
 from splitserve.tensor.device import Batch, Device, DeviceError
 from splitserve.worker.blob_store import BlobStore
+from splitserve.worker.checkpointer import Checkpointer
 from splitserve.worker.commands import CommandExecutor
 from splitserve.worker.core import TICK_INTERVAL_S, WorkerCore
 from splitserve.worker.device_thread import DeviceThread, StepTime
@@ -34,6 +36,8 @@ from splitserve.worker.interface import CommandError, RunResult
 from splitserve.worker.membership import Origin
 from splitserve.worker.peer_messages import PeerMessage, ToWorker
 from splitserve.worker.peers import PeerLinks
+from splitserve.worker.scrubber import Scrubber
+from splitserve.worker.weights import WeightBuffers
 
 logger = logging.getLogger(__name__)
 
@@ -48,17 +52,20 @@ class WorkerServer:
         self,
         device: Device,
         store: BlobStore,
+        checkpointer: Checkpointer,
         credentials: Credentials | None,
         step_time: StepTime | None,
     ) -> None:
         self._device = device
-        self._self_test_digest = device.run_self_test()
+        self._checkpointer = checkpointer
         self._endpoint = Endpoint(ToWorker, credentials)
         self._peers = PeerLinks(self._endpoint)
         self._core = WorkerCore(self._endpoint.incarnation, device, self)
         self._device_thread = DeviceThread(device, step_time, self._handle_run_result)
+        weights = WeightBuffers(device)
+        self._scrubber = Scrubber(self._core, device, weights, self._handle_defect)
         self._executor = CommandExecutor(
-            self._core, device, self._device_thread, store, self._peers
+            self._core, device, self._device_thread, weights, store, checkpointer, self._peers
         )
         self._control: Connection | None = None
         self._requests: dict[Connection, set[asyncio.Task[None]]] = {}
@@ -70,11 +77,14 @@ class WorkerServer:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._device_thread.run_jobs())
+                tasks.create_task(self._scrubber.run_checks())
                 while True:
                     await asyncio.sleep(TICK_INTERVAL_S)
                     self._core.handle_tick(time.monotonic())
+                    self._scrubber.handle_tick()
         finally:
             listener.close()
+            self._checkpointer.close()
             self._peers.set_members({}, ())
             for connection in self._requests:
                 connection.close()
@@ -104,6 +114,8 @@ class WorkerServer:
             self._core.handle_control_message(message, time.monotonic())
             if isinstance(message, Configure):
                 self._apply_membership()
+            elif isinstance(message, Scrub):
+                self._scrubber.request_scrub()
         elif isinstance(message, PeerMessage):
             origin = Origin(envelope.incarnation, envelope.epoch)
             self._core.handle_peer_message(message, origin, time.monotonic())
@@ -119,6 +131,11 @@ class WorkerServer:
 
     def _handle_run_result(self, result: RunResult) -> None:
         self._core.handle_run_result(result, time.monotonic())
+
+    def _handle_defect(self, defect: str) -> None:
+        logger.error("this worker serves nothing until it restarts, because %s", defect)
+        self._core.set_defect(defect)
+        self._checkpointer.delete_checkpoint()  # It may hold KV that was computed wrongly.
 
     def _apply_membership(self) -> None:
         membership = self._core.membership
@@ -195,10 +212,11 @@ class WorkerServer:
             incarnation=self._endpoint.incarnation,
             memory_limit=device.memory_limit,
             memory_used=device.memory_used,
-            self_test_digest=self._self_test_digest,
+            self_test_digest=self._scrubber.self_test_digest,
             buffers=device.list_buffers(),
             kv_pool=replica.cache.handle if replica else None,
             graphs=device.list_graphs(),
+            defect=self._core.defect,
         )
 
     def _cancel_requests(self, connection: Connection) -> None:

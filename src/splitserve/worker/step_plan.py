@@ -1,6 +1,6 @@
 """Checks a step against the KV block rules, and turns it into a batch for the device."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import chain
 
@@ -26,6 +26,7 @@ class StepPlan:
     new_headers: dict[int, BlockHeader]  # Of the blocks that the step resets.
     new_ranges: list[KvRange]  # The positions that become valid.
     chains: list[list[int]]  # Per segment, from the sequence's first block to its own.
+    damaged_blocks: list[int] = field(default_factory=list)  # Found while the step was submitted.
 
     @cached_property
     def pinned_blocks(self) -> set[int]:

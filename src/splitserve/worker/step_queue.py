@@ -4,9 +4,10 @@ from collections import deque
 from typing import NamedTuple
 
 from msgspec.structs import replace
+from xxhash import xxh3_64_digest
 
 from splitserve.rpc.worker_messages import FinishedStep, Step, StepRejected, StepResult
-from splitserve.tensor.device import DeviceError
+from splitserve.tensor.device import Batch, DeviceError
 from splitserve.worker.interface import Effects, RunResult
 from splitserve.worker.membership import Membership, Origin
 from splitserve.worker.replica import KvReplica
@@ -75,8 +76,12 @@ class StepQueue:
         self._running_since, self._is_head_dependent = now, False
         if isinstance(result.outputs, DeviceError):
             self._reject_step(step, str(result.outputs))
+        elif plan.damaged_blocks:
+            replica.cache.discard_step(plan)
+            states = replica.cache.table.encode_states(plan.damaged_blocks)
+            self._reject_step(step, f"block {plan.damaged_blocks[0]} was damaged", states)
         elif replica is current_replica and self._membership.is_step_allowed(step, origin):
-            self._forward_step(step, result.outputs)
+            self._forward_step(step, plan, result.outputs)
             replica.cache.commit_step(plan)
             self._finished.append((step.step_id, len(plan.batch.positions), result.duration_s, now))
             self.step_count += 1
@@ -125,16 +130,28 @@ class StepQueue:
         self._effects.submit_run(graph, plan.batch, replica.cache.layout.layer_count)
         return True
 
-    def _forward_step(self, step: Step, outputs: bytes) -> None:
+    def _forward_step(self, step: Step, plan: StepPlan, outputs: bytes) -> None:
         next_hop = step.route.index(self._membership.configuration.worker_id) + 1
-        if next_hop < len(step.route):
-            self._effects.send_to_peer(step.route[next_hop], replace(step, inputs=outputs))
+        is_last_hop, trace = next_hop == len(step.route), step.trace
+        if trace is not None:
+            trace += hash_outputs(outputs, plan.batch, is_sampled=is_last_hop)
+        if is_last_hop:
+            self._effects.send_to_coordinator(StepResult(step.step_id, step.epoch, outputs, trace))
         else:
-            self._effects.send_to_coordinator(StepResult(step.step_id, step.epoch, outputs))
+            forwarded = replace(step, inputs=outputs, trace=trace)
+            self._effects.send_to_peer(step.route[next_hop], forwarded)
 
     def _reject_step(self, step: Step, reason: str, block_states: bytes = b"") -> None:
         rejection = StepRejected(step.step_id, step.epoch, reason, block_states)
         self._effects.send_to_coordinator(rejection)
+
+
+def hash_outputs(outputs: bytes, batch: Batch, *, is_sampled: bool) -> bytes:
+    """Return one digest per output row of `batch`: of its token id or of its hidden state."""
+    row_count = len(batch.output_rows if is_sampled else batch.positions)
+    rows = range(row_count) if is_sampled else batch.output_rows.tolist()
+    size = len(outputs) // max(row_count, 1)
+    return b"".join([xxh3_64_digest(outputs[row * size : (row + 1) * size]) for row in rows])
 
 
 def _to_microseconds(seconds: float) -> int:

@@ -1,0 +1,92 @@
+"""KV that survives restarts on the workers' disks, and leaves them with its session."""
+
+import math
+import os
+import signal
+
+import psutil
+
+from splitserve.worker.checkpoint_file import CHECKPOINT_PATH
+from tests.system.harness import wait_until
+from tests.system.streams import create_body, run_load
+
+BLOCK_SIZE = 256
+STREAM_COUNT = 4
+PROMPT_BLOCK_COUNT = 12
+PROMPT_LENGTH = PROMPT_BLOCK_COUNT * BLOCK_SIZE + 20
+PAGE_BYTES, ENTRY_BYTES = 4096, 64
+
+
+def read_checkpoints(cluster):
+    """Return each worker's checkpoint without its preamble."""
+    directories = map(cluster.get_node_directory, cluster.list_nodes("worker"))
+    return [(directory / CHECKPOINT_PATH).read_bytes()[PAGE_BYTES:] for directory in directories]
+
+
+def split_nonzero_parts(data, size):
+    parts = (data[start : start + size].rstrip(b"\0") for start in range(0, len(data), size))
+    return set(filter(None, parts))
+
+
+def wait_for_stored_blocks(cluster, block_count):
+    """Count the entries in the first page of each index, which covers all blocks of these tests."""
+
+    def has_blocks():
+        indices = (checkpoint[:PAGE_BYTES] for checkpoint in read_checkpoints(cluster))
+        return all(len(split_nonzero_parts(index, ENTRY_BYTES)) >= block_count for index in indices)
+
+    wait_until(has_blocks, f"every checkpoint has {block_count} blocks")
+
+
+def count_tail_tokens(load):
+    """Return the tokens after the prompts' full blocks, with a margin for undelivered ones."""
+    return sum(PROMPT_LENGTH % BLOCK_SIZE + len(s.token_ids) + 64 for s in load.streams)
+
+
+def test_rebooted_worker_without_a_replica_recomputes_only_tail_blocks(create_cluster):
+    cluster = create_cluster("--shards=3", "--replicas=0")
+    with run_load(cluster, STREAM_COUNT, PROMPT_LENGTH, max_stall_s=math.inf) as load:
+        wait_for_stored_blocks(cluster, STREAM_COUNT * PROMPT_BLOCK_COUNT)
+        scheduled_before = cluster.get_counter("scheduled_tokens")
+        cluster.restart_worker("worker-1")
+        load.wait_for_progress(30)
+        scheduled_count = cluster.get_counter("scheduled_tokens") - scheduled_before
+        assert 0 < scheduled_count <= 2 * count_tail_tokens(load)
+
+
+def test_resumed_cluster_adopts_its_checkpoints(create_cluster):
+    cluster = create_cluster("--shards=2")
+    with run_load(cluster, STREAM_COUNT, PROMPT_LENGTH, max_stall_s=math.inf) as load:
+        wait_for_stored_blocks(cluster, STREAM_COUNT * PROMPT_BLOCK_COUNT)
+        for node in cluster.list_nodes().values():
+            os.killpg(node["pid"], signal.SIGKILL)
+        psutil.Process(cluster.launcher_pid).kill()
+        wait_until(lambda: all(stream.error for stream in load.streams), "every stream is aborted")
+
+        resumed = create_cluster()
+        for stream in load.streams:
+            stream.resume_reading()
+        load.wait_for_progress(30)
+        assert 0 < resumed.get_counter("scheduled_tokens") <= 2 * count_tail_tokens(load)
+
+
+def test_kv_of_a_deleted_session_leaves_every_disk(create_cluster):
+    def complete_session(seed):
+        completion = cluster.complete_request(create_body(seed, PROMPT_LENGTH, max_tokens=5))
+        wait_for_stored_blocks(cluster, seed * PROMPT_BLOCK_COUNT)
+        return f"/v1/sessions/{completion['id']}"
+
+    def list_pages():
+        return [split_nonzero_parts(data, PAGE_BYTES) for data in read_checkpoints(cluster)]
+
+    cluster = create_cluster("--shards=2")
+    first_path = complete_session(1)
+    first_pages = list_pages()
+    assert cluster.send_request("DELETE", complete_session(2))[0] == 200
+    wait_until(lambda: list_pages() == first_pages, "only the first session's KV is stored")
+
+    cluster.inject_fault("kill", "worker-0")  # It misses the deletion, and restores the blocks.
+    cluster.wait_for_worker("worker-0", "down")
+    assert cluster.send_request("DELETE", first_path)[0] == 200
+    cluster.inject_fault("restart", "worker-0")
+    wait_until(lambda: not any(list_pages()), "no KV is stored")

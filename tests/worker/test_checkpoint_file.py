@@ -1,0 +1,108 @@
+import random
+import shutil
+from pathlib import Path
+
+import pytest
+from blake3 import blake3
+from msgspec.structs import replace
+
+from splitserve.rpc.worker_messages import BlockHeader
+from splitserve.tensor.device import KvLayout
+from splitserve.worker import checkpoint_file
+from splitserve.worker.blob_store import BlobStore
+from splitserve.worker.checkpoint_file import CHECKPOINT_PATH, CheckpointStore
+from tests.worker.core_harness import create_chain
+from tests.worker.stored_blocks import (
+    create_blocks,
+    flip_bit,
+    open_checkpoint,
+    read_checkpoint,
+    write_checkpoint,
+)
+
+LAYOUT = KvLayout(block_count=4, block_size=16, layer_count=2, head_count=1, head_size=8)
+BLOCKS = create_blocks(create_chain([0, 2, 3]), LAYOUT)
+SAMPLE_DIRECTORY = Path(__file__).with_name("format_v1")  # Has `BLOCKS` and `SAMPLE_BLOB`.
+SAMPLE_BLOB = b"A blob in the first format of the weight cache.\n"
+SECTOR_BYTES = 512
+
+
+@pytest.fixture
+def path(tmp_path):
+    write_checkpoint(tmp_path, LAYOUT, BLOCKS)
+    return tmp_path / CHECKPOINT_PATH
+
+
+def test_directory_of_format_version_1_is_readable(tmp_path):
+    shutil.copytree(SAMPLE_DIRECTORY, tmp_path, dirs_exist_ok=True)
+    assert read_checkpoint(tmp_path, LAYOUT) == BLOCKS
+    assert BlobStore(tmp_path, 1000).load_blob(blake3(SAMPLE_BLOB).hexdigest()) == SAMPLE_BLOB
+
+
+def test_file_is_private_and_has_one_slot_per_block(tmp_path, path):
+    size = path.stat().st_size
+    headers = [BlockHeader(block, 2**63 - 1, 2**31 - 1, -(2**63), 2**64 - 1) for block in range(4)]
+    write_checkpoint(tmp_path, LAYOUT, blocks := create_blocks(headers, LAYOUT))
+    assert read_checkpoint(tmp_path, LAYOUT) == blocks
+    assert path.stat().st_size == size
+    assert (path.stat().st_mode | path.parent.stat().st_mode) & 0o077 == 0
+
+
+@pytest.mark.parametrize("has_holes", [True, False])
+def test_erased_and_unindexed_data_leaves_the_file(tmp_path, path, monkeypatch, has_holes):
+    if not has_holes:
+        monkeypatch.setattr(checkpoint_file, "_punch_hole", lambda *_: False)
+    with open_checkpoint(tmp_path, LAYOUT) as file:
+        file.erase_blocks([0])
+        path.write_bytes(flip_bit(path.read_bytes(), 8 * file.get_entry_offset(3)))
+    assert read_checkpoint(tmp_path, LAYOUT) == [BLOCKS[1]]
+    assert [data in path.read_bytes() for _, data in BLOCKS] == [False, True, False]
+
+
+@pytest.mark.parametrize(
+    ("handle", "layout", "version"),
+    [("other", LAYOUT, 1), ("pool", replace(LAYOUT, block_count=5), 1), ("pool", LAYOUT, 2)],
+)
+def test_file_of_another_pool_or_version_is_replaced(
+    tmp_path, path, monkeypatch, handle, layout, version
+):
+    monkeypatch.setattr(checkpoint_file, "FORMAT_VERSION", version)
+    previous = path.read_bytes()
+    assert read_checkpoint(tmp_path, layout, handle) == []
+    preamble = path.read_bytes()
+    assert not any(data in preamble for _, data in BLOCKS)
+    path.write_bytes(preamble + previous[len(preamble) :])
+    assert read_checkpoint(tmp_path, layout, handle) == []
+
+
+def test_lost_sectors_truncation_and_bit_flips_never_yield_wrong_data(tmp_path, path):
+    generator, old_contents = random.Random(0), path.read_bytes()
+    new_blocks = create_blocks(create_chain([3, 1, 2], first_generation=10), LAYOUT)
+    write_checkpoint(tmp_path, LAYOUT, new_blocks)
+    versions, recovered = (old_contents, path.read_bytes()), set()
+    nonzero_offsets = [offset for offset, byte in enumerate(versions[1]) if byte]
+    for _ in range(200):
+        starts = range(0, len(old_contents), SECTOR_BYTES)
+        contents = b"".join(generator.choice(versions)[i : i + SECTOR_BYTES] for i in starts)
+        contents = flip_bit(contents, 8 * generator.choice(nonzero_offsets))
+        path.unlink()
+        path.write_bytes(contents[: generator.randrange(2 * len(contents))])
+        recovered.update(read_checkpoint(tmp_path, LAYOUT))
+    assert recovered == {*BLOCKS, *new_blocks}
+
+
+def test_symbolic_link_is_replaced_and_its_target_is_unchanged(tmp_path, path):
+    target = path.rename(tmp_path / "target")
+    contents = target.read_bytes()
+    path.symlink_to(target)
+    assert read_checkpoint(tmp_path, LAYOUT) == []
+    assert target.read_bytes() == contents
+
+
+def test_second_store_cannot_change_a_directory_in_use(tmp_path, path):
+    with open_checkpoint(tmp_path, LAYOUT):
+        with pytest.raises(OSError, match="--dir"):
+            read_checkpoint(tmp_path, LAYOUT, "other")
+        with pytest.raises(OSError, match="--dir"):
+            CheckpointStore(tmp_path).delete_file()
+    assert read_checkpoint(tmp_path, LAYOUT) == BLOCKS

@@ -1,0 +1,171 @@
+"""Writing, erasing and restoring KV checkpoints, on real sockets and kernels."""
+
+import errno
+import shutil
+import threading
+
+import pytest
+from msgspec.structs import replace
+
+from splitserve.model.loader import load_model
+from splitserve.rpc.connection import RemoteError
+from splitserve.rpc.worker_messages import BlockCopy, CopyBlocks, DropBlocks, SetKvPool, StepResult
+from splitserve.worker import checkpoint_file, checkpointer, kv_cache
+from splitserve.worker.checkpoint_file import CheckpointFile
+from tests.worker.core_harness import create_chain, create_step, decode_states, list_keys
+from tests.worker.socket_harness import TIMEOUT_S, wait_until
+from tests.worker.stored_blocks import create_blocks, flip_kv_bit, read_block, write_checkpoint
+
+SHARD = load_model("synthetic:tiny").build_shard(range(6), 8, 16)
+LAYOUT = SHARD.kv_layout
+CHAIN = create_chain([1, 2, 5, 7])
+TOKENS = list(range(100, 156))
+FULL_STATES = {header.block: (header.generation, 16) for header in CHAIN[:3]}
+
+
+@pytest.fixture(autouse=True)
+def split_blocks_into_chunks(monkeypatch):
+    monkeypatch.setattr(kv_cache, "CHUNK_BYTES", 5 * LAYOUT.token_bytes)
+
+
+@pytest.fixture
+def hang_disk(monkeypatch):
+    """Return a function that blocks a method of `CheckpointFile`, and returns two events."""
+    entered, released = threading.Event(), threading.Event()
+
+    def hang_disk(name):
+        def call_when_released(*arguments):
+            entered.set()
+            released.wait(TIMEOUT_S)
+            return method(*arguments)
+
+        method = getattr(CheckpointFile, name)
+        monkeypatch.setattr(CheckpointFile, name, call_when_released)
+        return entered, released
+
+    yield hang_disk
+    released.set()
+
+
+async def prepare_worker(client):
+    await client.load_shard(SHARD)
+    await client.configure_worker([client])
+    return client
+
+
+async def run_step(client, chain=CHAIN, tokens=TOKENS, start=0):
+    client.send_message(create_step(chain, tokens, start, route=(client.worker_id,), block_size=16))
+    result = await client.get_event()
+    assert isinstance(result, StepResult)
+    return result
+
+
+def read_full_blocks(client):
+    return [read_block(client.device, LAYOUT, block) for block in FULL_STATES]
+
+
+async def wait_for_checkpoint(client, stored, erased=()):
+    def has_expected_blocks():
+        contents = client.checkpoint_path.read_bytes()
+        return [data for data in (*stored, *erased) if data in contents] == stored
+
+    await wait_until(has_expected_blocks)
+
+
+async def test_restarted_worker_continues_from_its_full_blocks(start_worker, tmp_path, hang_disk):
+    client = await prepare_worker(await start_worker())
+    expected = await run_step(client)
+    await wait_for_checkpoint(client, read_full_blocks(client))
+    is_syncing, _ = hang_disk("sync_changes")
+    await run_step(client, create_chain([0], 10), TOKENS[:16])
+    await wait_until(is_syncing.is_set)
+    shutil.copytree(tmp_path / "0", tmp_path / "copy")
+
+    restarted = await prepare_worker(await start_worker(tmp_path / "copy"))
+    states = await restarted.get_states()
+    assert {block: state for block, state in states.items() if block} == FULL_STATES
+    assert await run_step(restarted, start=48) == expected
+
+
+async def test_dropped_and_replaced_blocks_leave_the_disk(start_worker):
+    client = await prepare_worker(await start_worker())
+    await run_step(client)
+    await wait_for_checkpoint(client, blocks := read_full_blocks(client))
+    with pytest.raises(RemoteError, match="out of memory"):
+        await client.send_request(SetKvPool("large", replace(LAYOUT, block_count=30000)))
+    client.send_message(DropBlocks(list_keys(CHAIN[2:3])))
+    await run_step(client, create_chain([2], 10), [1])
+    await wait_for_checkpoint(client, blocks[:1], erased=blocks[1:])
+    assert (await client.set_kv_pool("other", LAYOUT)).headers == []
+    await wait_for_checkpoint(client, [], erased=blocks)
+
+
+@pytest.mark.parametrize(("has_checkpoints", "layout"), [(True, None), (False, LAYOUT)])
+async def test_unused_checkpoint_is_deleted(start_worker, tmp_path, has_checkpoints, layout):
+    write_checkpoint(tmp_path, LAYOUT, create_blocks(CHAIN, LAYOUT))
+    client = await start_worker(tmp_path, has_checkpoints=has_checkpoints)
+    assert (await client.set_kv_pool("pool", layout)).headers == []
+    await wait_until(lambda: not client.checkpoint_path.exists())
+
+
+async def test_restore_hides_the_inventory_and_keeps_later_changes(
+    start_worker, tmp_path, hang_disk
+):
+    write_checkpoint(tmp_path, LAYOUT, blocks := create_blocks(CHAIN, LAYOUT))
+    contents = [data for _, data in blocks]
+    _, released = hang_disk("read_blocks")
+    client = await start_worker(tmp_path)
+    path = client.checkpoint_path
+    path.write_bytes(path.read_bytes().replace(contents[3][:8], bytes(8)))
+    await client.send_request(SetKvPool("pool", LAYOUT))
+    (newer,) = create_chain([CHAIN[1].block], 10)
+    client.send_message(CopyBlocks([BlockCopy(0, 0, 0, newer)]))
+    client.send_message(DropBlocks(list_keys(CHAIN[2:3])))
+    report = await client.get_report()
+    assert (report.change_count, report.headers, report.block_states) == (0, None, b"")
+
+    released.set()
+    report = await client.wait_for_report(lambda report: report.change_count)
+    assert set(report.headers) == {CHAIN[0], newer}
+    assert decode_states(report.block_states) == {1: (1, 16), 2: (10, 0)}
+    assert read_block(client.device, LAYOUT, 1) == contents[0]
+    await wait_for_checkpoint(client, contents[:1], erased=[data[8:] for data in contents[1:]])
+
+
+async def test_hung_disk_ends_the_restore(start_worker, tmp_path, hang_disk, monkeypatch, caplog):
+    write_checkpoint(tmp_path, LAYOUT, create_blocks(CHAIN, LAYOUT))
+    monkeypatch.setattr(checkpointer, "READ_TIMEOUT_S", 0.1)
+    hang_disk("read_blocks")
+    assert (await (await start_worker(tmp_path)).set_kv_pool("pool", LAYOUT)).headers == []
+    assert "KV checkpoints are disabled" in caplog.text
+
+
+async def test_block_damaged_while_the_disk_hangs_is_never_written(start_worker, hang_disk):
+    is_writing, released = hang_disk("write_blocks")
+    client = await prepare_worker(await start_worker())
+    await run_step(client, tokens=TOKENS[:16])
+    await wait_until(is_writing.is_set)
+    await run_step(client, start=16)
+    await wait_until(lambda: not client.get_cache().table.seals.pending_blocks)
+    flip_kv_bit(client.device, LAYOUT, 2)
+    first, damaged, third = read_full_blocks(client)
+    released.set()
+    await wait_for_checkpoint(client, [first, third])
+    assert damaged not in client.checkpoint_path.read_bytes()
+    assert set(await client.get_states()) == {1, 5, 7}
+
+
+@pytest.mark.parametrize("failure", ["recover_index", "write_blocks", "sync_changes", "no space"])
+async def test_failing_disk_only_disables_checkpoints(start_worker, monkeypatch, caplog, failure):
+    def raise_error(*_):
+        raise OSError(errno.EIO, "Input/output error")
+
+    if failure == "no space":
+        monkeypatch.setattr(checkpoint_file, "MIN_FREE_BYTES", 2**70)
+    else:
+        monkeypatch.setattr(CheckpointFile, failure, raise_error)
+    client = await prepare_worker(await start_worker())
+    expected = await run_step(client)
+    await wait_until(lambda: not client.checkpoint_path.exists())
+    assert caplog.text.count("KV checkpoints are disabled") == 1
+    assert await run_step(client, start=50) == expected
