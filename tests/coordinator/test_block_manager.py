@@ -1,6 +1,8 @@
 import itertools
 from array import array
 
+import numpy as np
+
 from splitserve.coordinator.block_manager import BlockManager
 from splitserve.coordinator.inventory import KvInventory
 from splitserve.coordinator.sequence import Sequence
@@ -78,9 +80,9 @@ def test_erased_prefix_is_dropped_with_the_last_session_that_shares_it():
     pool = Pool()
     first, second = pool.cache_tokens(range(4)), pool.cache_tokens(range(8))
     pool.blocks.erase_tag(first.tag)
-    assert pool.blocks.take_dropped_blocks() == []
+    assert np.count_nonzero(pool.inventory.generations) == 2
     pool.blocks.erase_tag(second.tag)
-    assert len(pool.blocks.take_dropped_blocks()) == 2
+    assert np.count_nonzero(pool.inventory.generations) == 0
     assert pool.match_tokens(range(9)).length == 0
 
 
@@ -89,8 +91,10 @@ def test_adopted_blocks_match_once_labelled_and_orphans_are_dropped():
     Pool().start_sequence(sequence)
     headers = [block.header for block in sequence.blocks]
     pool = Pool(term=2)
+    for header in headers:
+        pool.inventory.reset_block(header.block, header.generation)
     assert pool.blocks.adopt_blocks([headers[3], headers[1], headers[0]]) == [sequence.tag]
-    assert pool.blocks.take_dropped_blocks() == [(headers[3].block, headers[3].generation)]
+    assert pool.inventory.generations[headers[3].block] == 0
     assert pool.match_tokens(range(17)).length == 0
     pool.blocks.label_blocks(sequence)
     assert pool.match_tokens(range(17)).length == 8

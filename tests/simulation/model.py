@@ -46,6 +46,9 @@ class HashDevice:
     def __init__(self, block_count):
         self._pool = np.zeros((block_count, BLOCK_SIZE), np.uint64)
 
+    def damage_kv(self):
+        self._pool ^= 1
+
     def read_kv(self, ranges):
         return b"".join(self._pool[b, start : start + n].tobytes() for b, start, n in ranges)
 

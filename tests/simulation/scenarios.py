@@ -1,10 +1,12 @@
-"""Fault schedules. `python -m tests.simulation.scenarios FIRST COUNT` runs a range of seeds."""
+"""Fault schedules. Run many with `python -m tests.simulation.scenarios FIRST COUNT POLICY`."""
 
 import logging
 import sys
 import traceback
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 
+from splitserve.coordinator.replication import Replication
 from tests.simulation.engine import check_promise
 from tests.simulation.world import World
 
@@ -85,9 +87,9 @@ OTHER_FAULTS = [kill_coordinator, pause_coordinator, stop_log, lose_power, chang
 DURATIONS_S = [0.02, 0.1, 0.5, 1.5, 4, 6]
 
 
-def run_overlapping_faults(seed):
+def run_overlapping_faults(seed, replication):
     """Any faults at any time: no promise may break, and everything recovers afterwards."""
-    world = World(seed)
+    world = World(seed, replication)
     rng = world.rng
     world.start_clients()
     # A subset per seed reaches deeper states than the same mixture every time.
@@ -106,9 +108,9 @@ def run_overlapping_faults(seed):
     return world
 
 
-def run_single_faults(seed):
+def run_single_faults(seed, replication):
     """One worker fault at a time, with a replica: no refusal, and only short stalls."""
-    world = World(seed, copy_counts=(2, 2, 3))
+    world = World(seed, replication, copy_counts=(2, 2, 3))
     rng = world.rng
     world.start_clients()
     for _ in range(2):
@@ -125,14 +127,15 @@ def run_single_faults(seed):
     return world
 
 
-def run_seed(seed):
-    return run_single_faults(seed) if seed % 4 == 0 else run_overlapping_faults(seed)
+def run_seed(seed, replication=Replication.STREAM):
+    is_single = seed % 4 == 0 and replication != Replication.REPLAY  # Replay has no stall limit.
+    return (run_single_faults if is_single else run_overlapping_faults)(seed, replication)
 
 
-def summarize_seed(seed):
+def summarize_seed(replication, seed):
     logging.disable()
     try:
-        world = run_seed(seed)
+        world = run_seed(seed, replication)
     except Exception:
         print(f"seed {seed}: {traceback.format_exc(limit=-2)}", flush=True)
         return 1, 0, 0
@@ -140,9 +143,10 @@ def summarize_seed(seed):
 
 
 if __name__ == "__main__":
-    first_seed, seed_count = map(int, sys.argv[1:])
+    first_seed, seed_count = map(int, sys.argv[1:3])
+    run = partial(summarize_seed, Replication(sys.argv[3]))
     with ProcessPoolExecutor() as executor:
-        rows = executor.map(summarize_seed, range(first_seed, first_seed + seed_count))
+        rows = executor.map(run, range(first_seed, first_seed + seed_count))
         failure_count, token_count, duration_s = map(sum, zip(*rows, strict=True))
     print(f"{failure_count} of {seed_count} seeds failed; {token_count} tokens, {duration_s:.0f} s")
     sys.exit(failure_count > 0)

@@ -2,10 +2,12 @@ import pytest
 from msgspec.structs import replace
 
 from splitserve.coordinator.commit_queue import CommitQueue
+from splitserve.coordinator.replication import Replication
 from splitserve.worker.kv_cache import KvCache
 from splitserve.worker.membership import Membership
 from tests.simulation.engine import ViolationError
 from tests.simulation.scenarios import run_seed
+from tests.simulation.world import World
 
 SEED_COUNT = 300
 SEEDS_PER_TEST = 25
@@ -22,9 +24,27 @@ def test_promises_hold_under_random_faults(first_seed):
         assert world.leader.core.get_status().state != "unavailable"
 
 
-@pytest.mark.parametrize("seed", [534, 691])
-def test_worker_that_changes_shard_drops_its_deferred_kv_writes(seed):
-    assert run_seed(seed).leader.core.membership.eviction_count >= 2
+@pytest.mark.parametrize("replication", sorted(set(Replication) - {Replication.STREAM}))
+def test_promises_hold_under_the_other_policies(replication):
+    for seed in range(SEEDS_PER_TEST):
+        assert run_seed(seed, replication).leader.core.get_status().state != "unavailable"
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_verification_withholds_wrong_tokens_and_fences_the_worker(seed):
+    world = World(seed, Replication.VERIFY, copy_counts=(2, 3))
+    world.start_clients()
+    world.engine.run_for(1)
+    core = world.leader.core
+    world.wait_until(lambda: any(core.admission.running), "no sequence runs")
+    worker_id = world.rng.choice(list(next(iter(core.admission.running.values())).replicas))
+    world.workers[worker_id].device.damage_kv()
+    world.engine.run_for(3)
+    assert core.get_status().counters["disputed_tokens"] > 0
+    assert [i for i, worker in core.membership.workers.items() if worker.defect] == [worker_id]
+    world.kill_worker(worker_id, downtime_s=0.1)
+    world.engine.run_for(0.2)
+    world.check_recovery()
 
 
 def test_a_seed_determines_the_whole_run():

@@ -34,7 +34,7 @@ class SimulatedWorker(Process):
         self.world = world
         self.worker_id = worker_id
         self.incarnation = world.rng.getrandbits(63)
-        self.device = HashDevice(world.placement.block_count)
+        self.device = self.create_device()
         self.core = WorkerCore(self.incarnation, self.device, self)
         self.connection = None
         self.shard = None
@@ -48,14 +48,19 @@ class SimulatedWorker(Process):
     def origin(self):
         return Origin(self.incarnation, self.core.membership.configuration.epoch)
 
+    def create_device(self):
+        return HashDevice(self.world.placement.block_count)
+
+    def create_layout(self):
+        return create_layout(self.world.placement.block_count)
+
     def assign_slot(self, slot):
         handle = slot and f"{slot.group}.{slot.shard}"
         if handle != self._pool_handle:
             self._pool_handle, self.shard = handle, slot and slot.shard
             self.core.detach_pool()
             if slot:
-                layout = create_layout(self.world.placement.block_count)
-                self.core.attach_empty_pool(handle, layout, self.engine.now)
+                self.core.attach_empty_pool(handle, self.create_layout(), self.engine.now)
 
     def receive_control_message(self, connection, message):
         if connection is not self.connection:
@@ -94,7 +99,7 @@ class SimulatedWorker(Process):
         def finish_run():
             # The server replaces a pool only when the device is idle.
             is_same_pool = handle == self._pool_handle
-            device = self.device if is_same_pool else HashDevice(self.world.placement.block_count)
+            device = self.device if is_same_pool else self.create_device()
             outputs = device.run_shard(shard, shard == self.world.shard_count - 1, batch)
             self.core.handle_run_result(RunResult(outputs, duration_s), self.engine.now)
 

@@ -18,7 +18,7 @@ ELECTION_TIMEOUT_S = 1.0
 
 
 class World:
-    def __init__(self, seed, copy_counts=(1, 2, 2, 2, 3)):
+    def __init__(self, seed, replication, copy_counts=(1, 2, 2, 2, 3)):
         rng = self.rng = random.Random(seed)
         self.engine = Engine()
         self.network = Network(self.engine, rng)
@@ -33,7 +33,7 @@ class World:
             block_count=rng.choice([24, 48, 96]),  # Few, so that blocks are reused quickly.
             block_size=BLOCK_SIZE,
         )
-        self.settings = Settings(rng.randint(1, 4), eviction_timeout_s=1.0)
+        self.settings = Settings(rng.randint(1, 4), eviction_timeout_s=1.0, replication=replication)
         worker_count = topology.slot_count + rng.choice([0, 0, 1, 2])
         self.workers = [SimulatedWorker(self, worker_id) for worker_id in range(worker_count)]
         addresses = {worker.name: f"{worker.name}:1" for worker in self.workers}

@@ -12,8 +12,10 @@ from typing import Annotated
 import typer
 from typer import Argument, Option
 
+from splitserve.cli.coordinator import REPLICATION_OPTION, FixedDeadlineOption
 from splitserve.cli.options import parse_size, run_node
 from splitserve.cluster.faults import Action, inject_fault
+from splitserve.coordinator.replication import Replication
 from splitserve.errors import UserError
 
 app = typer.Typer(help="Run a cluster on this machine and inject faults.", no_args_is_help=True)
@@ -55,6 +57,12 @@ def run_cluster(
     eviction_timeout: Annotated[
         float | None, Option(min=1, help="Seconds of silence before a worker is evicted.")
     ] = None,
+    replication: Annotated[Replication | None, REPLICATION_OPTION] = None,
+    fixed_deadline: FixedDeadlineOption = None,
+    link_delay: Annotated[
+        tuple[float, float] | None,
+        Option(metavar="MIN_MS MAX_MS", help="A random delay for all that workers send."),
+    ] = None,
     stop_on_eof: Annotated[
         bool, Option("--stop-on-eof", help="Stop when standard input closes. For parent programs.")
     ] = False,
@@ -80,6 +88,9 @@ def run_cluster(
         admin_key=admin_key,
         retention=retention,
         eviction_timeout=eviction_timeout,
+        replication=replication,
+        fixed_deadline=fixed_deadline,
+        link_delay=link_delay,
     )
     os.umask(0o077)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())  # Until `run_node` installs its handler.

@@ -14,9 +14,16 @@ from splitserve.cli.options import (
     parse_list,
     run_node,
 )
+from splitserve.coordinator.replication import Replication
 from splitserve.errors import UserError
 
 DEFAULT_CONTEXT_LENGTH = 8192
+
+REPLICATION_OPTION = typer.Option(help="How a shard's copies are kept ready to take over.")
+FixedDeadlineOption = Annotated[
+    float | None,
+    typer.Option(min=0, metavar="MS", help="How late a worker may answer. Default: 0, adaptive."),
+]
 
 
 def run_coordinator(
@@ -58,10 +65,12 @@ def run_coordinator(
         float, typer.Option(min=0.1, metavar="S", help="How long placement waits for workers.")
     ] = 60,
     pipeline_depth: Annotated[
-        int | None, typer.Option(min=1, help="Steps in flight per route. Default: 4/3 per shard.")
+        int | None, typer.Option(min=1, help="Steps in flight per route. Default: adaptive.")
     ] = None,
     max_running: Annotated[int, typer.Option(min=1, help="Running sessions per group.")] = 256,
     max_queued: Annotated[int, typer.Option(min=1, help="Waiting sessions per API key.")] = 256,
+    replication: Annotated[Replication, REPLICATION_OPTION] = Replication.STREAM,
+    fixed_deadline: FixedDeadlineOption = None,
 ) -> None:
     """Run a coordinator. One is active, and the others stand by."""
     from splitserve.coordinator.config import CoordinatorConfig, parse_worker_addresses
@@ -90,11 +99,12 @@ def run_coordinator(
         worker_timeout_s=worker_timeout,
         topology=Topology(shard_count, replicas + 1, groups, context_length, shares or None),
         settings=Settings(
-            # One step per device, and a third more for the time that steps spend on links.
-            pipeline_depth or round(shard_count * 4 / 3),
+            pipeline_depth,
             eviction_timeout,
             max_running,
             max_queued,
+            replication,
+            fixed_deadline / 1000 if fixed_deadline else None,
         ),
     )
     config.validate_against(loaded_model.config)

@@ -12,7 +12,7 @@ import msgspec
 
 from splitserve.cluster.paths import ClusterPaths
 from splitserve.cluster.ports import PortReservations
-from splitserve.cluster.settings import ClusterOptions, check_conflicts, resolve_settings
+from splitserve.cluster.settings import ClusterOptions, adjust_settings, resolve_settings
 from splitserve.cluster.topology import Topology, create_topology
 from splitserve.errors import UserError
 from splitserve.rpc.tls import create_credentials
@@ -48,7 +48,7 @@ def prepare_directory(
     paths.cluster_file.unlink(missing_ok=True)
     paths.control_socket.unlink(missing_ok=True)
     if topology and topology.has_served:
-        check_conflicts(options, topology.settings, paths.root)
+        topology.settings = adjust_settings(options, topology.settings, paths.root)
         for node in topology.nodes:
             for port in node.ports:
                 for number in {port.listen, port.advertised}:

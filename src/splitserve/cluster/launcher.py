@@ -52,9 +52,11 @@ class Launcher:
     async def run_cluster(self) -> NoReturn:
         await self._start_nodes()
         await self._wait_until_serving()
-        if link_rate := self._topology.settings.link_bits_per_second:
-            for node in self._topology.get_nodes("worker"):
-                self._network.set_link_rate(self._indices[node.name], link_rate)
+        settings = self._topology.settings
+        for node in self._topology.get_nodes("worker"):
+            index = self._indices[node.name]
+            self._network.set_link_rate(index, settings.link_bits_per_second or 0)
+            self._network.set_link_delay(index, *settings.link_delay or (0, 0))
         injector = FaultInjector(list(self._indices), self, self._processes, self._network)
         with self._paths.open_control_address() as address:
             server = await asyncio.start_unix_server(injector.serve_client, address)

@@ -6,7 +6,7 @@ import os
 from collections.abc import Collection
 from enum import IntEnum
 
-_COLUMN_COUNT = 4  # Egress clock, ingress clock, link rate and process group: 8 bytes each.
+_COLUMN_COUNT = 6  # Two clocks, link rate, process group and two delays: 8 bytes each.
 
 
 class Direction(IntEnum):
@@ -30,7 +30,9 @@ class LinkState:
         memory = memoryview(mmap.mmap(descriptor, size))
         self._idle_at = memory[: rows * 16].cast("d")
         self.bytes_per_second = memory[rows * 16 : rows * 24].cast("d")  # 0 means no cap.
-        self.process_groups = memory[rows * 24 : flags_offset].cast("q")  # 0 means not running.
+        self.process_groups = memory[rows * 24 : rows * 32].cast("q")  # 0 means not running.
+        self.min_delays_s = memory[rows * 32 : rows * 40].cast("d")
+        self.max_delays_s = memory[rows * 40 : flags_offset].cast("d")
         self.corrupt_flags = memory[flags_offset : flags_offset + rows]
         self._silence_flags = memory[flags_offset + rows :]
 

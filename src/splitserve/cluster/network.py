@@ -33,6 +33,10 @@ class Network:
     def set_link_rate(self, node: int, bits_per_second: float) -> None:
         self._links.bytes_per_second[node] = bits_per_second / 8
 
+    def set_link_delay(self, node: int, min_ms: float, max_ms: float) -> None:
+        self._links.min_delays_s[node] = min_ms / 1000
+        self._links.max_delays_s[node] = max_ms / 1000
+
     def set_process_group(self, node: int, process_group: int) -> None:
         """Attribute the sockets of `process_group` to `node`. Zero closes its connections."""
         self._links.process_groups[node] = process_group

@@ -12,6 +12,13 @@ _DEFAULT_SHARD_COUNT = 6
 _DEFAULT_PORT = 8080
 _DEFAULT_CONTEXT_LENGTH = 8192
 _SECRET_OPTIONS = ("api_key", "admin_key")
+_ADJUSTABLE_OPTIONS = (
+    "retention",
+    "eviction_timeout",
+    "replication",
+    "fixed_deadline",
+    "link_delay",
+)
 
 
 class ClusterOptions(msgspec.Struct, frozen=True, kw_only=True):
@@ -31,11 +38,16 @@ class ClusterOptions(msgspec.Struct, frozen=True, kw_only=True):
     admin_key: str | None = None
     retention: float | None = None
     eviction_timeout: float | None = None
+    replication: str | None = None
+    fixed_deadline: float | None = None
+    link_delay: tuple[float, float] | None = None
 
     def __post_init__(self) -> None:
         for flag, keys in (("--api-key", self.api_key or []), ("--admin-key", [self.admin_key])):
             if any(key is not None and key.split() != [key] for key in keys):
                 raise UserError(f"{flag} must not be empty or contain whitespace")
+        if self.link_delay and not 0 <= self.link_delay[0] <= self.link_delay[1] <= 1000:
+            raise UserError(f"--link-delay {self.link_delay} must ascend within 0 to 1000 ms")
 
 
 class ClusterSettings(ClusterOptions, frozen=True, kw_only=True):
@@ -88,6 +100,9 @@ def resolve_settings(options: ClusterOptions) -> ClusterSettings:
         admin_key=options.admin_key,
         retention=options.retention,
         eviction_timeout=options.eviction_timeout,
+        replication=options.replication,
+        fixed_deadline=options.fixed_deadline,
+        link_delay=options.link_delay,
         worker_count=worker_count,
         step_time=profile.step_time,
         link_bits_per_second=profile.link_bits_per_second,
@@ -95,9 +110,14 @@ def resolve_settings(options: ClusterOptions) -> ClusterSettings:
     )
 
 
-def check_conflicts(options: ClusterOptions, settings: ClusterSettings, directory: Path) -> None:
-    """Raise UserError if a given option differs from the `settings` stored in `directory`."""
+def adjust_settings(
+    options: ClusterOptions, settings: ClusterSettings, directory: Path
+) -> ClusterSettings:
+    """Apply `options` to the `settings` stored in `directory`. Raise UserError for a conflict."""
     given = msgspec.structs.asdict(options)
+    changes = {
+        name: value for name in _ADJUSTABLE_OPTIONS if (value := given.pop(name)) is not None
+    }
     given["port"] = options.port or None  # `--port 0` accepts any port, so also the stored one.
     given["model"] = options.model and _resolve_model_spec(options.model)
     for name, value in given.items():
@@ -113,6 +133,7 @@ def check_conflicts(options: ClusterOptions, settings: ClusterSettings, director
             f"{conflict} that the cluster in {directory} was created with; "
             f"omit {flag} to resume that cluster, or use another --dir"
         )
+    return msgspec.structs.replace(settings, **changes)
 
 
 def _resolve_model_spec(spec: str) -> str:

@@ -124,7 +124,9 @@ class Stream:
         _, ingress_end = self._links.reserve_link(
             self._receiver.node, Direction.INGRESS, egress_start, len(chunk.data)
         )
-        chunk.due_at = max(egress_end, ingress_end)
+        node = self._sender.node
+        delay_s = random.uniform(self._links.min_delays_s[node], self._links.max_delays_s[node])
+        chunk.due_at = max(egress_end, ingress_end) + delay_s
         if chunk.due_at > time.monotonic():
             self._loop.call_at(chunk.due_at, self._deliver_chunks)
 

@@ -116,6 +116,8 @@ def _build_role_flags(topology: Topology, paths: ClusterPaths, node: Node) -> di
                 "ctx-size": settings.ctx_size,
                 "retention": settings.retention,
                 "eviction-timeout": settings.eviction_timeout,
+                "replication": settings.replication,
+                "fixed-deadline": settings.fixed_deadline,
                 "pipeline-depth": settings.pipeline_depth,
             }
         case "gateway":

@@ -47,8 +47,8 @@ class Admission:
         """Return what a sequence without an outage is waiting for."""
         if sequence not in self.running:
             return "waiting for KV memory"
-        cursor = self.running[sequence].scheduler.cursors[sequence]
-        return "rebuilding KV" if cursor.is_prefilling or cursor.leader else "waiting for a worker"
+        is_prefilling = self.running[sequence].scheduler.is_prefilling(sequence)
+        return "rebuilding KV" if is_prefilling else "waiting for a worker"
 
     def erase_tag(self, tag: int) -> None:
         for group in self._groups:

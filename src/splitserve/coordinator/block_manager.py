@@ -27,7 +27,6 @@ class BlockManager:
         self._cached: OrderedDict[Block, None] = OrderedDict()
         self._blocks_by_tag: dict[int, list[Block]] = {}
         self._reserved_count = 0
-        self._dropped: list[tuple[int, int]] = []
 
     @property
     def usage(self) -> float:
@@ -40,11 +39,6 @@ class BlockManager:
     def list_cached_blocks(self) -> Iterable[Block]:
         """Return the unreferenced blocks, most recently used first and parents before children."""
         return reversed(self._cached)
-
-    def take_dropped_blocks(self) -> list[tuple[int, int]]:
-        """Return the (block, generation) pairs that the workers have yet to be told to erase."""
-        dropped, self._dropped = self._dropped, []
-        return dropped
 
     def can_allocate(self, sequence: Sequence, match: PrefixMatch) -> bool:
         in_use_count = sum(block.reference_count > 0 for block in match.shared_blocks)
@@ -81,6 +75,12 @@ class BlockManager:
         self._free_erased_blocks(sequence.blocks[-1])
         sequence.blocks = []
 
+    def invalidate_sequence(self, sequence: Sequence) -> None:
+        """Keep the blocks of `sequence` out of later matches, because their KV may be wrong."""
+        for block in sequence.blocks:
+            block.is_erased = True
+            self.index.remove_block(block)
+
     def erase_tag(self, tag: int) -> None:
         """Erase a session's blocks. Those that other sessions share go with the last of them."""
         for block in list(self._blocks_by_tag.get(tag, ())):
@@ -95,7 +95,7 @@ class BlockManager:
             if parent or header.parent == NO_BLOCK:
                 adopted[header.generation] = self._create_block(header, parent)
             else:
-                self._drop_block(header)
+                self._inventory.reset_block(header.block, 0)
         used_indices = {block.header.block for block in adopted.values()}
         self._free_indices = [index for index in self._free_indices if index not in used_indices]
         for block in adopted.values():
@@ -180,8 +180,4 @@ class BlockManager:
         if block.parent:
             block.parent.child_count -= 1
         self._free_indices.append(block.header.block)
-        self._drop_block(block.header)
-
-    def _drop_block(self, header: BlockHeader) -> None:
-        self._inventory.reset_block(header.block, 0)
-        self._dropped.append((header.block, header.generation))
+        self._inventory.reset_block(block.header.block, 0)

@@ -26,13 +26,14 @@ class ShardCatchUp:
         self._generations = inventory.generations.copy()
         self._held_lengths = self._due_lengths = inventory.get_max_lengths(())
 
-    def scan_sources(self, worker_ids: Sequence[int]) -> None:
+    def scan_sources(self, worker_ids: Sequence[int], exempt_blocks: list[int]) -> None:
         held_lengths = self._inventory.get_max_lengths(worker_ids)
         is_unchanged = self._generations == self._inventory.generations
         # What a source brings when it joins was never in the live stream.
         joined_lengths = self._inventory.get_max_lengths(set(worker_ids) - set(self._sources))
         settled_lengths = np.minimum(held_lengths, self._held_lengths) * is_unchanged
         self._due_lengths = np.maximum(settled_lengths, joined_lengths)
+        self._due_lengths[exempt_blocks] = 0
         self._held_lengths = held_lengths
         self._generations = self._inventory.generations.copy()
         self._sources = worker_ids

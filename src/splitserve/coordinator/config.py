@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from splitserve.coordinator.replication import Replication
 from splitserve.coordinator.settings import Settings, Topology
 from splitserve.errors import UserError
 from splitserve.model.config import ModelConfig
@@ -40,6 +41,8 @@ class CoordinatorConfig:
                 f"--ctx-size is {topology.context_length}, "
                 f"but the model's context length is {model.context_length}"
             )
+        if self.settings.replication == Replication.VERIFY and topology.copy_count == 1:
+            raise UserError("--replication verify needs --replicas 1 or more")
         split = topology.tensor_split
         if split and (len(split) != topology.shard_count or not all(x > 0 for x in split)):
             raise UserError(f"--tensor-split must be {topology.shard_count} positive numbers")

@@ -15,6 +15,7 @@ from splitserve.coordinator.sessions import SessionTable
 from splitserve.coordinator.settings import Settings
 from splitserve.coordinator.status import describe_shards, describe_worker, find_degradations
 from splitserve.coordinator.validation import ModelLimits, validate_worker_event
+from splitserve.coordinator.verifier import Outcome
 from splitserve.errors import UserError
 from splitserve.rpc.session_messages import (
     Accepted,
@@ -38,6 +39,7 @@ COUNTER_NAMES = (
     "stale_replies",
     "fenced_frames",
     "health_changes",
+    "disputed_tokens",
     "prefix_cache_queries",
     "prefix_cache_hits",
 )
@@ -69,7 +71,7 @@ class CoordinatorCore:
             term, self._limits, self.admission, self._commits, clock, effects
         )
         self.membership = Membership(
-            record, term, self.groups, settings.eviction_timeout_s, self._commits, clock, effects
+            record, term, self.groups, settings, self._commits, clock, effects
         )
 
     def handle_event(self, event: events.Event, monotonic_s: float) -> None:
@@ -159,13 +161,19 @@ class CoordinatorCore:
         validate_worker_event(message, self._limits, placement.block_count, placement.block_size)
         match message:
             case StepResult():
-                for sequence in group.handle_result(worker_id, message):
-                    self.sessions.handle_token(sequence)
+                for sequence, outcome in group.handle_result(worker_id, message):
+                    if outcome is Outcome.AGREED:
+                        self.sessions.handle_token(sequence)
+                    elif outcome is Outcome.DISPUTED:
+                        self.admission.withdraw_sequence(sequence)
+                        self.admission.submit_sequence(sequence, is_resumed=True)
             case StepRejected():
                 group.handle_rejection(worker_id, message)
             case Report():
                 self.membership.repair_configuration(worker_id, message.configuration_version)
                 group.handle_report(worker_id, message)
+        while group.defects:
+            self.membership.handle_defect(*group.defects.popitem())
 
     def _handle_gateway_message(self, channel: Channel, message: ChannelMessage) -> None:
         if isinstance(message, Unsubscribe):

@@ -36,13 +36,14 @@ class _TrackedStep:
 
 
 class FailureDetector:
-    def __init__(self, clock: Clock, effects: Effects) -> None:
+    def __init__(self, clock: Clock, effects: Effects, fixed_margin_s: float | None) -> None:
         self.workers: dict[int, WorkerHealth] = {}  # The connected members.
         self.links: dict[Link, LinkHealth] = {}
         self._clock = clock
         self._effects = effects
         self._steps: dict[int, _TrackedStep] = {}
         self._latency = DurationEstimate()
+        self._fixed_margin_s = fixed_margin_s
         self._margin_s = MAX_MARGIN_S
         self._poll_ids = itertools.count(1)
 
@@ -93,7 +94,7 @@ class FailureDetector:
         return self._find_lost_steps(worker_id, report, polled_at)
 
     def handle_tick(self) -> None:
-        self._margin_s = self._compute_margin()
+        self._margin_s = self._fixed_margin_s or self._compute_margin()
         late_before = self._clock.now - LATE_STEP_FACTOR * self._latency.duration_s
         has_unexplained_delay = any(
             step.issued_at < late_before and not any(map(self.get_health, step.route))

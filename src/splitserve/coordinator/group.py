@@ -4,57 +4,40 @@ Groups share no state with each other.
 """
 
 import logging
-from array import array
 from collections import Counter
 from collections.abc import Iterator
-from dataclasses import dataclass
-from functools import partial
 
+from splitserve.coordinator.adoption import BlockSurvey
 from splitserve.coordinator.block_manager import BlockManager
-from splitserve.coordinator.catch_up import SCAN_INTERVAL_S, ShardCatchUp
+from splitserve.coordinator.catch_up import SCAN_INTERVAL_S
 from splitserve.coordinator.clock import Clock, IntervalTimer
 from splitserve.coordinator.failure_detector import FailureDetector
-from splitserve.coordinator.health import Health
 from splitserve.coordinator.interface import Effects, Slot
 from splitserve.coordinator.inventory import KvInventory
+from splitserve.coordinator.pipeline_depth import PipelineDepth
 from splitserve.coordinator.placement import Placement
 from splitserve.coordinator.prefix_index import PrefixMatch
-from splitserve.coordinator.router import DRAINING_COST, HEALTH_COSTS, Candidate, Router
+from splitserve.coordinator.replicas import Replica, ReplicaSet
+from splitserve.coordinator.replication import Replication
 from splitserve.coordinator.scheduler import Scheduler
-from splitserve.coordinator.sequence import Block, Sequence
+from splitserve.coordinator.sequence import Block, Output, Sequence
 from splitserve.coordinator.settings import Settings
+from splitserve.coordinator.verifier import Outcome, compare_output
 from splitserve.rpc.worker_messages import (
     BlockHeader,
     ControlMessage,
     CopyBlocks,
     DropBlocks,
     Report,
+    Scrub,
     StepRejected,
     StepResult,
 )
 
 logger = logging.getLogger(__name__)
 
-ADOPTION_WAIT_S = 0.3  # For the inventories of the remaining copies, once a route exists.
 # After a disconnection, long enough for fresh reports, which save recomputing tokens.
 REROUTE_DELAY_S = 0.004
-RESTORING_LAG_TOKENS = 512
-RESTORED_LAG_TOKENS = 16
-
-
-@dataclass(slots=True)
-class Replica:
-    """A member of the group. It stays one while disconnected, until it is fenced."""
-
-    name: str
-    slot: Slot
-    has_inventory: bool = False
-    has_weights: bool = False
-    is_draining: bool = False
-    is_restoring: bool = True
-    lag_tokens: int = 0
-    step_count: int = 0
-    overrun_count: int = 0
 
 
 class ReplicaGroup:
@@ -68,29 +51,34 @@ class ReplicaGroup:
         effects: Effects,
     ) -> None:
         self.index = index
-        self.replicas: dict[int, Replica] = {}
         self.counters: Counter[str] = Counter()
-        self._topology = placement.topology
+        self.defects: dict[int, str] = {}  # Workers found to be wrong, for the caller to fence.
         self._clock = clock
         self._effects = effects
-        self._inventory = KvInventory(placement.block_count, placement.block_size)
-        self.blocks = BlockManager(self._inventory, term)
-        self.detector = FailureDetector(clock, effects)
+        self._replication = settings.replication
+        self._inventory = inventory = KvInventory(placement.block_count, placement.block_size)
+        self.blocks = BlockManager(inventory, term)
+        self.detector = FailureDetector(clock, effects, settings.fixed_deadline_s)
+        self.replicas = ReplicaSet(placement.topology, inventory, self.detector)
+        self._depth = PipelineDepth(clock, placement.topology.shard_count, settings.pipeline_depth)
+        router = self.replicas.build_router()
         self.scheduler = Scheduler(
             clock,
-            self._inventory,
+            inventory,
             self.detector,
-            self._build_router(),
-            settings.pipeline_depth,
+            router,
+            settings.replication,
+            self._depth,
             self.counters,
         )
-        self._catch_ups = [ShardCatchUp(self._inventory) for _ in placement.layer_ranges]
+        self._survey: BlockSurvey | None = BlockSurvey(inventory)
         self._scan_timer = IntervalTimer(clock, SCAN_INTERVAL_S)
         self._reroute_at: float | None = None
-        self.is_adopted = False  # The blocks that earlier coordinators left are in `blocks`.
-        self._found_headers: dict[int, BlockHeader] = {}
-        self._unknown_blocks: set[tuple[int, int]] = set()
-        self._unroutable_at = 0.0
+
+    @property
+    def is_adopted(self) -> bool:
+        """Whether the blocks that earlier coordinators left are in `blocks`."""
+        return self._survey is None
 
     @property
     def outage(self) -> str | None:
@@ -124,28 +112,8 @@ class ReplicaGroup:
 
     def list_idle_copies(self, shard: int) -> tuple[int, ...]:
         """Return the copies that can send weights. A busy copy's link is needed for KV."""
-        is_idle = not self.scheduler.cursors
-        return tuple(filter(self.is_protecting, self._list_sources(shard))) if is_idle else ()
-
-    def is_protecting(self, worker_id: int) -> bool:
-        """Return whether the worker could take over its shard's sessions at once."""
-        replica = self.replicas.get(worker_id)
-        is_complete = replica is not None and replica.has_weights and not replica.is_restoring
-        return is_complete and self.detector.get_health(worker_id) == Health.HEALTHY
-
-    def is_redundant(self, worker_id: int, shard: int) -> bool:
-        """Return whether the shard's other live copies hold all but the worker's latest KV."""
-        others = [
-            other
-            for other in self._list_sources(shard)
-            if other != worker_id and self.replicas[other].has_weights
-        ]
-        if worker_id not in self.replicas:
-            return bool(others)
-        lengths = self._inventory.get_lengths(worker_id)
-        exclusive_count = (lengths - self._inventory.get_max_lengths(others)).clip(0).sum()
-        limit = RESTORING_LAG_TOKENS + lengths.sum() // 100
-        return bool(others and exclusive_count <= limit)
+        copies = () if self.scheduler.cursors else self.replicas.list_sources(shard)
+        return tuple(filter(self.replicas.is_protecting, copies))
 
     # Sequences
 
@@ -161,17 +129,12 @@ class ReplicaGroup:
 
     # Events
 
-    def handle_result(self, worker_id: int, result: StepResult) -> list[Sequence]:
-        """Return the sequences that gained a token. The caller removes those that finished."""
+    def handle_result(self, worker_id: int, result: StepResult) -> list[tuple[Sequence, Outcome]]:
+        """Append the agreed tokens. The caller removes finished and disputed sequences."""
         if not self._is_outstanding(worker_id, result):
             return []
-        new_tokens = self.scheduler.complete_step(result.step_id, array("i", result.outputs))
-        for sequence, token_id in new_tokens:
-            sequence.tokens.append(token_id)
-            if sequence.finish_reason is None:
-                self.blocks.extend_sequence(sequence)
-                self.scheduler.continue_sequence(sequence)
-        return [sequence for sequence, _ in new_tokens]
+        outputs = self.scheduler.complete_step(result)
+        return [(sequence, self._apply_output(sequence, output)) for sequence, output in outputs]
 
     def handle_rejection(self, worker_id: int, rejection: StepRejected) -> None:
         if self._is_outstanding(worker_id, rejection):
@@ -185,8 +148,11 @@ class ReplicaGroup:
         if not self.detector.is_expected(worker_id, report):
             return
         lost_step_ids = self.detector.handle_report(worker_id, report)
+        self._depth.record_report(worker_id, report)
         replica = self.replicas[worker_id]
         replica.step_count, replica.overrun_count = report.step_count, report.overrun_count
+        if report.defect:
+            self.defects[worker_id] = report.defect
         if report.headers is not None:
             self._start_inventory(worker_id, report.headers)
         self._apply_states(worker_id, report.block_states)
@@ -199,13 +165,11 @@ class ReplicaGroup:
     def handle_tick(self) -> None:
         self.detector.handle_tick()
         self._update_health()
-        if not self.is_adopted:
-            self._adopt_blocks_when_ready()
+        if self._survey:
+            self._adopt_blocks_when_ready(self._survey)
         elif self._scan_timer.restart_if_due():
             self.scheduler.resume_followers()
             self._repair_replicas()
-            if dropped := self.blocks.take_dropped_blocks():
-                self._broadcast_message(DropBlocks(dropped))
 
     def issue_steps(self, epoch: int) -> None:
         if self._reroute_at is not None and self._clock.now >= self._reroute_at:
@@ -221,6 +185,23 @@ class ReplicaGroup:
             return True
         self.counters["stale_replies"] += 1
         return False
+
+    def _apply_output(self, sequence: Sequence, output: Output) -> Outcome:
+        outcome = Outcome.AGREED
+        if self._replication == Replication.VERIFY:
+            lane_count = len(self.scheduler.cursors[sequence])
+            outcome = compare_output(sequence, output, lane_count, self.defects)
+        if outcome is Outcome.AGREED:
+            sequence.tokens.append(output.token_id)
+            if sequence.finish_reason is None:
+                self.blocks.extend_sequence(sequence)
+                self.scheduler.continue_sequence(sequence)
+        elif outcome is Outcome.DISPUTED:
+            logger.warning("the routes of a session disagree; recomputing its KV")
+            self.counters["disputed_tokens"] += 1
+            self.blocks.invalidate_sequence(sequence)
+            self._broadcast_message(Scrub())
+        return outcome
 
     def _broadcast_message(self, message: ControlMessage) -> None:
         for worker_id in self.detector.workers:
@@ -242,93 +223,50 @@ class ReplicaGroup:
             self._update_routes()
 
     def _update_routes(self, delay_s: float = 0.0) -> None:
-        self.scheduler.router = self._build_router()
+        self.scheduler.router = self.replicas.build_router()
         self._request_reroute(delay_s)
 
     def _request_reroute(self, delay_s: float) -> None:
         if self._reroute_at is None:
             self._reroute_at = self._clock.now + delay_s
 
-    def _build_router(self) -> Router:
-        stages: list[list[Candidate]] = [[] for _ in range(self._topology.shard_count)]
-        for shard, stage in enumerate(stages):
-            for worker_id in self._list_sources(shard):
-                replica = self.replicas[worker_id]
-                if replica.has_weights:
-                    cost = HEALTH_COSTS[self.detector.get_health(worker_id)]
-                    cost += replica.is_draining * DRAINING_COST
-                    stage.append(Candidate(worker_id, replica.slot.copy, cost))
-        link_costs = {
-            link: HEALTH_COSTS[state.verdict.health] for link, state in self.detector.links.items()
-        }
-        return Router(stages, link_costs, self._topology.copy_count)
-
     # KV
 
-    def _list_sources(self, shard: int) -> list[int]:
-        """Return the shard's copies whose KV is known and reachable."""
-        return [
-            worker_id
-            for worker_id, replica in self.replicas.items()
-            if replica.slot.shard == shard
-            and replica.has_inventory
-            and self.detector.get_health(worker_id) < Health.DOWN
-        ]
-
     def _start_inventory(self, worker_id: int, headers: list[BlockHeader]) -> None:
-        if not self.is_adopted:
-            for header in headers:
-                known = self._found_headers.get(header.block)
-                if known is None or header.generation > known.generation:
-                    self._found_headers[header.block] = header
-                    self._inventory.reset_block(header.block, header.generation)
+        if self._survey:
+            self._survey.add_headers(headers)
         self._inventory.reset_worker(worker_id)
         self.replicas[worker_id].has_inventory = True
         self._update_routes()
 
     def _apply_states(self, worker_id: int, block_states: bytes) -> None:
-        unknown_blocks = self._inventory.apply_states(worker_id, block_states)
-        if unknown_blocks and self.is_adopted:
-            self._effects.send_to_worker(worker_id, DropBlocks(unknown_blocks))
-        elif unknown_blocks:
-            self._unknown_blocks.update(unknown_blocks)
+        self._inventory.apply_states(worker_id, block_states)
+        # Repeated until the worker reports the erasure, so a lost command leaves no data behind.
+        if self.is_adopted and (stale_blocks := self._inventory.list_stale_blocks(worker_id)):
+            self._effects.send_to_worker(worker_id, DropBlocks(stale_blocks))
 
-    def _adopt_blocks_when_ready(self) -> None:
-        if self.outage:
-            self._unroutable_at = self._clock.now
-            return
-        inventory_count = sum(replica.has_inventory for replica in self.replicas.values())
-        is_complete = inventory_count >= self._topology.shard_count * self._topology.copy_count
-        if not is_complete and self._clock.now - self._unroutable_at < ADOPTION_WAIT_S:
-            return
-        self.is_adopted = True
-        self._effects.load_tags(self.index, self.blocks.adopt_blocks(self._found_headers.values()))
-        generations = self._inventory.generations
-        stale = [pair for pair in sorted(self._unknown_blocks) if generations[pair[0]] != pair[1]]
-        self._broadcast_message(DropBlocks(stale))
-        self._found_headers.clear()
-        self._unknown_blocks.clear()
+    def _adopt_blocks_when_ready(self, survey: BlockSurvey) -> None:
+        if survey.is_finished(
+            self._clock.now,
+            has_route=not self.outage,
+            has_all_inventories=self.replicas.has_all_inventories,
+        ):
+            self._survey = None
+            self._effects.load_tags(self.index, self.blocks.adopt_blocks(survey.headers.values()))
 
     def _repair_replicas(self) -> None:
-        for shard, catch_up in enumerate(self._catch_ups):
-            catch_up.scan_sources(self._list_sources(shard))
-        for worker_id, replica in self.replicas.items():
-            if not replica.has_inventory:
-                continue
-            catch_up = self._catch_ups[replica.slot.shard]
-            replica.lag_tokens = catch_up.count_missed_tokens(worker_id)
-            limit = RESTORED_LAG_TOKENS if replica.is_restoring else RESTORING_LAG_TOKENS
-            if replica.is_restoring != (replica.lag_tokens > limit):
-                replica.is_restoring = not replica.is_restoring
-                state = "lags behind" if replica.is_restoring else "has caught up with"
-                logger.info("%s %s its shard's KV", replica.name, state)
-            if replica.lag_tokens and self.detector.get_health(worker_id) < Health.DOWN:
-                list_blocks = partial(self._list_blocks_by_priority, replica.slot.copy)
-                self._effects.send_to_worker(worker_id, catch_up.plan_fetch(worker_id, list_blocks))
+        if self._replication == Replication.REPLAY:
+            self.replicas.skip_repairs()
+            return
+        # Mirrored routes drift apart during a long prompt, and each is to compute its own KV.
+        cursors = self.scheduler.list_cursors() if self._replication.is_mirrored else []
+        exempt = [block for c in cursors if c.is_prefilling for block in c.sequence.blocks]
+        for worker_id, fetch in self.replicas.plan_repairs(self._list_blocks_by_priority, exempt):
+            self._effects.send_to_worker(worker_id, fetch)
 
     def _list_blocks_by_priority(self, lane: int) -> Iterator[Block]:
         """Yield whole sequences, those of `lane` first: each one relieves the survivor."""
-        cursors = self.scheduler.cursors.values()
-        for cursor in sorted(cursors, key=lambda c: (c.lane != lane, c.sequence.tag)):
-            yield from cursor.sequence.blocks
+        cursors = self.scheduler.cursors
+        for sequence in sorted(cursors, key=lambda item: (lane not in cursors[item], item.tag)):
+            yield from sequence.blocks
         yield from self.blocks.list_cached_blocks()

@@ -18,13 +18,16 @@ class KvInventory:
         self.block_size = block_size
         self.generations = np.zeros(block_count, np.int64)
         self._valid_lengths = np.zeros((0, block_count), np.int16)
+        self._held_generations = np.zeros((0, block_count), np.int64)
         self._rows: dict[int, int] = {}
 
     def reset_worker(self, worker_id: int) -> None:
         if worker_id not in self._rows:
             self._rows[worker_id] = len(self._rows)
             self._valid_lengths = np.pad(self._valid_lengths, ((0, 1), (0, 0)))
-        self.get_lengths(worker_id)[:] = 0
+            self._held_generations = np.pad(self._held_generations, ((0, 1), (0, 0)))
+        row = self._rows[worker_id]
+        self._valid_lengths[row] = self._held_generations[row] = 0
 
     def reset_block(self, block: int, generation: int) -> None:
         self.generations[block] = generation
@@ -49,13 +52,17 @@ class KvInventory:
         counts = lengths[:, 0] + (lengths[:, 1:] * follows_full_blocks).sum(axis=1)
         return dict(zip(self._rows, counts.tolist(), strict=True))
 
-    def apply_states(self, worker_id: int, block_states: bytes) -> list[tuple[int, int]]:
-        """Record what a worker reported. Return its (block, generation) pairs that are not ours."""
+    def list_stale_blocks(self, worker_id: int) -> list[tuple[int, int]]:
+        """Return the (block, generation) pairs that a worker holds and no sequence can use."""
+        held = self._held_generations[self._rows[worker_id]]
+        blocks = np.flatnonzero((held != self.generations) & (held != 0))
+        return list(zip(blocks.tolist(), held[blocks].tolist(), strict=True))
+
+    def apply_states(self, worker_id: int, block_states: bytes) -> None:
         states = np.frombuffer(block_states, BLOCK_STATE)
         is_current = states["generation"] == self.generations[states["block"]]
         self.get_lengths(worker_id)[states["block"]] = states["valid_length"] * is_current
-        unknown = states[~is_current & (states["generation"] != 0)]
-        return list(zip(unknown["block"].tolist(), unknown["generation"].tolist(), strict=True))
+        self._held_generations[self._rows[worker_id], states["block"]] = states["generation"]
 
     def apply_step(self, route: Route, segments: Sequence[Segment]) -> None:
         blocks = np.array([segment.block for segment in segments])

@@ -22,6 +22,7 @@ from splitserve.coordinator.health import Health
 from splitserve.coordinator.interface import Effects, Slot, WorkerConnected, WorkerDisconnected
 from splitserve.coordinator.placement import list_slots
 from splitserve.coordinator.sequence import generate_ids
+from splitserve.coordinator.settings import Settings
 from splitserve.errors import UserError
 from splitserve.rpc.address import format_address, parse_address
 from splitserve.rpc.session_messages import ChangeWorker
@@ -46,6 +47,7 @@ class Worker:
     incarnation: int = 0  # 0 until it first connects in this term.
     memory_limit: int = 0
     disconnection: WorkerDisconnected | None = None  # None while connected.
+    defect: str | None = None  # Why this incarnation is never admitted again.
     is_provisioning: bool = False  # Provisioning for its present role has begun.
     graph: str | None = None  # Set once it has its KV pool.
     configuration: Configure | None = None
@@ -59,7 +61,8 @@ class Worker:
     @property
     def is_available(self) -> bool:
         """Whether it could take a slot."""
-        return not (self.record.is_member or self.disconnection) and self.record.mode == "active"
+        is_idle = not (self.record.is_member or self.disconnection or self.defect)
+        return is_idle and self.record.mode == "active"
 
 
 class Membership:
@@ -68,7 +71,7 @@ class Membership:
         record: ClusterRecord,
         term: int,
         groups: list[ReplicaGroup],
-        eviction_timeout_s: float,
+        settings: Settings,
         commits: CommitQueue,
         clock: Clock,
         effects: Effects,
@@ -79,7 +82,8 @@ class Membership:
         self.workers: dict[int, Worker] = {}
         self._proposed_epoch = term
         self._groups = groups
-        self._eviction_timeout_s = eviction_timeout_s
+        self._eviction_timeout_s = settings.eviction_timeout_s
+        self._streams_kv = settings.replication.streams_kv
         self._commits = commits
         self._clock = clock
         self._effects = effects
@@ -95,6 +99,8 @@ class Membership:
         worker, now = self.workers[event.worker_id], self._clock.now
         has_restarted = worker.incarnation not in (0, event.incarnation)
         worker.incarnation, worker.memory_limit = event.incarnation, event.memory_limit
+        if has_restarted:
+            worker.defect = None
         if has_restarted and (slot := worker.member_slot):
             self._evict_worker(worker, slot, "it restarted")
             is_looping = now - worker.restarted_at < CRASH_LOOP_TIMEOUTS * self._eviction_timeout_s
@@ -112,6 +118,13 @@ class Membership:
         if worker.graph and (slot := worker.member_slot):
             self._groups[slot.group].disconnect_replica(worker.worker_id)
         worker.disconnection, worker.is_provisioning, worker.graph = event, False, None
+
+    def handle_defect(self, worker_id: int, defect: str) -> None:
+        """Fence a worker that computes wrongly, even if it is its shard's last copy."""
+        worker = self.workers[worker_id]
+        worker.defect = defect
+        if slot := worker.member_slot:
+            self._evict_worker(worker, slot, defect)
 
     def handle_kv_pool(self, worker_id: int, graph: str) -> None:
         worker = self.workers[worker_id]
@@ -164,7 +177,7 @@ class Membership:
                 self._admit_worker(candidate, slot)
         for worker in self.workers.values():
             is_ready = worker.disconnection is None and worker.join_epoch <= self.epoch
-            has_role = worker.record.is_member or worker.record.mode == "active"
+            has_role = worker.record.is_member or worker.is_available
             if is_ready and has_role and not worker.is_provisioning:
                 self._provision_worker(worker)
 
@@ -203,7 +216,7 @@ class Membership:
             self._fence_worker(worker, slot)
         elif down_s > self._eviction_timeout_s:
             is_given_up = down_s > LAST_COPY_TIMEOUTS * self._eviction_timeout_s
-            if group.is_redundant(worker_id, slot.shard) or (
+            if group.replicas.is_redundant(worker_id, slot.shard) or (
                 is_given_up and self._find_candidate(slot)
             ):
                 self._evict_worker(worker, slot, f"it was down for {down_s:.0f} s")
@@ -223,7 +236,7 @@ class Membership:
         return (
             bool(remaining)
             and (is_replaced or not self._find_candidate(slot))
-            and all(map(group.is_protecting, remaining))
+            and all(map(group.replicas.is_protecting, remaining))
             and not group.scheduler.uses_worker(worker.worker_id)
         )
 
@@ -290,13 +303,14 @@ class Membership:
         version = next(self._versions)
         for worker, shard in shards.items():
             if worker.graph:
+                copies = [w.worker_id for w in shards if shards[w] == shard and w != worker]
                 worker.configuration = Configure(
                     version,
                     self.epoch,
                     worker.worker_id,
                     worker.graph,
                     members,
-                    replicas=[w.worker_id for w in shards if shards[w] == shard and w != worker],
+                    replicas=copies if self._streams_kv else [],
                     successors=[w.worker_id for w in shards if shards[w] == shard + 1],
                 )
                 self._effects.send_to_worker(worker.worker_id, worker.configuration)

@@ -31,7 +31,7 @@ class Cursor:
     is_prefilling: bool = False
     priority: float = 0.0
     reviewed_at: float = 0.0
-    leader: Sequence | None = None  # It is computing blocks that this sequence shares.
+    leader: Cursor | None = None  # It is computing blocks that this sequence shares.
 
     @property
     def pending_count(self) -> int:

@@ -32,6 +32,7 @@ class PrefixIndex:
             del self._blocks[block.lookup_key][block]
             if not self._blocks[block.lookup_key]:
                 del self._blocks[block.lookup_key]
+            block.lookup_key = None
 
     def match_prefix(self, sequence: Sequence) -> PrefixMatch:
         # The last token is left out, so that the block that grows is always the sequence's own.

@@ -34,6 +34,8 @@ class RemoteDevice:
         info = await self._connection.send_request(self._hello)
         if not isinstance(info, WorkerInfo):
             raise UserError(f"it answered Hello with {type(info).__name__}")
+        if info.defect:
+            raise UserError(info.defect)
         if info.self_test_digest != EXPECTED_DIGEST:
             raise UserError(
                 f"its self-test gives different bits (digest {info.self_test_digest[:16]}, "

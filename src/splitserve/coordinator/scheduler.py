@@ -7,7 +7,7 @@ route. Prefill, decode, failover and the rebuild of a lost shard all follow from
 import itertools
 from array import array
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from splitserve.coordinator.clock import Clock
@@ -23,10 +23,12 @@ from splitserve.coordinator.pipeline import (
     Cursor,
     Pipeline,
 )
+from splitserve.coordinator.pipeline_depth import PipelineDepth
+from splitserve.coordinator.replication import Replication
 from splitserve.coordinator.router import Router
-from splitserve.coordinator.sequence import Sequence
+from splitserve.coordinator.sequence import Output, Sequence
 from splitserve.coordinator.validation import InvalidMessageError
-from splitserve.rpc.worker_messages import Segment, Step
+from splitserve.rpc.worker_messages import Segment, Step, StepResult
 
 ROUTE_REVIEW_INTERVAL_S = 0.25
 
@@ -45,53 +47,63 @@ class Scheduler:
         inventory: KvInventory,
         detector: FailureDetector,
         router: Router,
-        pipeline_depth: int,
+        replication: Replication,
+        depth: PipelineDepth,
         counters: Counter[str],
     ) -> None:
         self.router = router
-        self.cursors: dict[Sequence, Cursor] = {}  # The longest without a token comes first.
+        # By sequence and lane. The sequence that is longest without a token comes first.
+        self.cursors: dict[Sequence, dict[int, Cursor]] = {}
         self.steps: dict[int, IssuedStep] = {}
         self._clock = clock
         self._inventory = inventory
         self._detector = detector
-        self._pipeline_depth = pipeline_depth
+        self._replication = replication
+        self._depth = depth
         self._counters = counters
         self._pipelines: dict[Route, Pipeline] = {}
         self._lane_sizes = [0] * len(router.lane_routes)
         self._step_ids = itertools.count(1)
         self._has_load_changed = False
 
+    def list_cursors(self) -> list[Cursor]:
+        return [cursor for cursors in self.cursors.values() for cursor in cursors.values()]
+
+    def is_prefilling(self, sequence: Sequence) -> bool:
+        cursors = self.cursors.get(sequence, {}).values()
+        return any(cursor.is_prefilling or cursor.leader for cursor in cursors)
+
     def add_sequence(self, sequence: Sequence) -> None:
-        lane = self._lane_sizes.index(min(self._lane_sizes))
-        self._lane_sizes[lane] += 1
-        self._route_cursor(Cursor(sequence, lane))
+        self.cursors[sequence] = {}
+        for lane in self._replication.choose_lanes(self._lane_sizes):
+            self._lane_sizes[lane] += 1
+            self._route_cursor(Cursor(sequence, lane))
 
     def remove_sequence(self, sequence: Sequence) -> None:
-        cursor = self.cursors.pop(sequence)
-        self._lane_sizes[cursor.lane] -= 1
-        self._detach_cursor(cursor)
+        for cursor in self.cursors.pop(sequence).values():
+            self._lane_sizes[cursor.lane] -= 1
+            self._detach_cursor(cursor)
 
     def continue_sequence(self, sequence: Sequence) -> None:
         """Queue the token just appended to `sequence`, back in its own lane if that is possible."""
-        cursor = self.cursors[sequence] = self.cursors.pop(sequence)
-        if (pipeline := cursor.pipeline) is None:
-            return
-        pipeline.queue_next_token(cursor)
-        is_review_due = self._clock.now - cursor.reviewed_at > ROUTE_REVIEW_INTERVAL_S
-        if is_review_due and pipeline.route != self.router.lane_routes[cursor.lane]:
-            self._route_cursor(cursor)
+        cursors = self.cursors[sequence] = self.cursors.pop(sequence)
+        for cursor in cursors.values():
+            if pipeline := cursor.pipeline:
+                pipeline.queue_next_token(cursor)
+                is_review_due = self._clock.now - cursor.reviewed_at > ROUTE_REVIEW_INTERVAL_S
+                if is_review_due and pipeline.route != self.router.lane_routes[cursor.lane]:
+                    self._route_cursor(cursor)
 
     def reroute_sequences(self) -> None:
         """Move sequences off suspect routes. Their steps stay valid, and the first result wins."""
         avoided = {route for route in self._pipelines if self.router.get_penalty(route)}
-        for cursor in list(self.cursors.values()):
+        for cursor in self.list_cursors():
             if cursor.pipeline is None or cursor.is_prefilling or cursor.pipeline.route in avoided:
                 self._route_cursor(cursor)
 
     def resume_followers(self) -> None:
-        for cursor in [cursor for cursor in self.cursors.values() if cursor.leader]:
-            leader = self.cursors.get(cursor.leader) if cursor.leader else None
-            if leader is None or not leader.is_prefilling:
+        for cursor in self.list_cursors():
+            if (leader := cursor.leader) and not (leader.pipeline and leader.is_prefilling):
                 self._route_cursor(cursor)
 
     def uses_worker(self, worker_id: int) -> bool:
@@ -101,7 +113,7 @@ class Scheduler:
         )
 
     def issue_steps(self, epoch: int) -> list[Step]:
-        if self._has_load_changed:
+        if self._depth.adjust_if_due() or self._has_load_changed:
             self._share_pipeline_depth()
         steps = []
         for pipeline in self._pipelines.values():
@@ -111,19 +123,18 @@ class Scheduler:
                 steps.append(self._issue_step(pipeline, chunks, epoch))
         return steps
 
-    def complete_step(self, step_id: int, token_ids: Collection[int]) -> list[tuple[Sequence, int]]:
-        """Return the step's tokens that are new: a hedged step's twin may have been first."""
-        sampled_chunks = [chunk for chunk in self.steps[step_id].chunks if chunk.is_sampled]
-        if len(token_ids) != len(sampled_chunks):
-            raise InvalidMessageError(f"{len(token_ids)} outputs, expected {len(sampled_chunks)}")
-        step = self._retire_step(step_id, has_result=True)
-        self._inventory.apply_step(step.message.route, step.message.segments)
-        return [
-            (sequence, token_id)
-            for chunk, token_id in zip(sampled_chunks, token_ids, strict=True)
-            if (sequence := chunk.cursor.sequence) in self.cursors
-            and chunk.end == len(sequence.tokens)
-        ]
+    def complete_step(self, result: StepResult) -> Iterator[tuple[Sequence, Output]]:
+        """Yield the outputs that are still awaited when they are reached: a twin may be first."""
+        chunks = [chunk for chunk in self.steps[result.step_id].chunks if chunk.is_sampled]
+        token_ids, trace = array("i", result.outputs), array("Q", result.trace or b"")
+        if len(token_ids) != len(chunks):
+            raise InvalidMessageError(f"{len(token_ids)} outputs, expected {len(chunks)}")
+        step = self._retire_step(result.step_id, has_result=True).message
+        self._inventory.apply_step(step.route, step.segments)
+        for index, (cursor, _, end, _) in enumerate(chunks):
+            if cursor.sequence in self.cursors and end == len(cursor.sequence.tokens):
+                digests = tuple(trace[index :: len(chunks)])
+                yield cursor.sequence, Output(token_ids[index], cursor.lane, step.route, digests)
 
     def abandon_steps(self, step_ids: Iterable[int]) -> None:
         """Ignore these steps' results. Their sequences wait for `reroute_sequences`."""
@@ -134,7 +145,7 @@ class Scheduler:
     def abandon_worker(self, worker_id: int) -> None:
         """Abandon the steps that cross a worker, and issue no more on those routes."""
         self.abandon_steps([i for i, step in self.steps.items() if worker_id in step.message.route])
-        for cursor in self.cursors.values():
+        for cursor in self.list_cursors():
             if cursor.pipeline and worker_id in cursor.pipeline.route:
                 self._detach_cursor(cursor)
 
@@ -151,7 +162,8 @@ class Scheduler:
         if previous.pipeline and previous.pipeline.route == route:
             return
         self._detach_cursor(previous)
-        cursor = self.cursors[sequence] = Cursor(sequence, previous.lane, reviewed_at=now)
+        cursor = Cursor(sequence, previous.lane, reviewed_at=now)
+        self.cursors[sequence][cursor.lane] = cursor
         cursor.scheduled_count = previous.scheduled_count
         if route is None:
             return
@@ -170,20 +182,23 @@ class Scheduler:
             self._pipelines[route] = Pipeline(route)
         self._pipelines[route].add_cursor(cursor)
 
-    def _find_leader(self, sequence: Sequence, start: int) -> Sequence | None:
-        """Return a sequence that is already computing the block at `start`."""
+    def _find_leader(self, sequence: Sequence, start: int) -> Cursor | None:
+        """Return another sequence's cursor that is already computing the block at `start`."""
         depth = start // self._inventory.block_size
         block = sequence.blocks[depth]
         if block.reference_count == 1:
             return None
-        for other, cursor in self.cursors.items():
+        for cursor in self.list_cursors():
             if (
                 cursor.is_prefilling
                 and cursor.pipeline
                 and cursor.first_position // self._inventory.block_size <= depth
-                and other.blocks[depth : depth + 1] == [block]
+                and cursor.sequence is not sequence
+                and cursor.sequence.blocks[depth : depth + 1] == [block]
+                # Mirrored sequences could otherwise wait for each other.
+                and not any(twin.leader for twin in self.cursors[cursor.sequence].values())
             ):
-                return other
+                return cursor
         return None
 
     def _share_pipeline_depth(self) -> None:
@@ -199,7 +214,7 @@ class Scheduler:
             loads.update(dict.fromkeys(route, pipeline.cursor_count))
         for route, pipeline in self._pipelines.items():
             share = pipeline.cursor_count / max(1, *map(loads.__getitem__, route))
-            pipeline.max_step_count = max(round(self._pipeline_depth * share), 1)
+            pipeline.max_step_count = max(round(self._depth.value * share), 1)
 
     def _issue_step(self, pipeline: Pipeline, chunks: list[Chunk], epoch: int) -> Step:
         block_size = self._inventory.block_size
@@ -219,10 +234,12 @@ class Scheduler:
                 )
                 position += row_count
         step_id = next(self._step_ids)
-        message = Step(step_id, epoch, pipeline.route, headers, segments, inputs.tobytes())
+        trace = b"" if self._replication == Replication.VERIFY else None
+        message = Step(step_id, epoch, pipeline.route, headers, segments, inputs.tobytes(), trace)
         self.steps[step_id] = IssuedStep(message, pipeline, chunks)
         pipeline.step_count += 1
         self._detector.track_step(step_id, pipeline.route, len(inputs))
+        self._depth.record_step(len(inputs), sum(chunk.is_sampled for chunk in chunks))
         self._counters["steps"] += 1
         self._counters["scheduled_tokens"] += len(inputs)
         return message

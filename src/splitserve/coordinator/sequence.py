@@ -6,7 +6,9 @@ import itertools
 from array import array
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
+from splitserve.coordinator.interface import Route
 from splitserve.rpc.session_messages import FinishReason, SessionRequest
 from splitserve.rpc.worker_messages import BlockHeader
 
@@ -36,6 +38,15 @@ class Block:
         return chain[::-1]
 
 
+class Output(NamedTuple):
+    """One route's result for a sequence's next token."""
+
+    token_id: int
+    lane: int
+    route: Route
+    digests: tuple[int, ...]  # Of each hop's output, if the step was traced.
+
+
 class Sequence:
     """The prompt and the generated tokens, including those that the log has yet to commit."""
 
@@ -48,6 +59,8 @@ class Sequence:
         self.max_length = self.prompt_length + request.max_tokens
         self.tokens.extend(generated)
         self.blocks: list[Block] = []
+        self.lane_outputs: dict[int, Output] = {}  # These two are for `Replication.VERIFY`.
+        self.disputed_outputs: list[Output] = []
         self._stop_token_ids = request.stop_token_ids
 
     @property

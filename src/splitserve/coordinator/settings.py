@@ -4,6 +4,8 @@ from dataclasses import dataclass
 
 import msgspec
 
+from splitserve.coordinator.replication import Replication
+
 
 class Topology(msgspec.Struct, frozen=True):
     """The inputs of placement. Changing one makes the next coordinator place the model again."""
@@ -21,7 +23,14 @@ class Topology(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True)
 class Settings:
-    pipeline_depth: int  # Steps in flight through one worker.
+    # Steps in flight through one worker. A small fixed value saves CPU time, but leaves devices
+    # idle. Set it if workers share their cores. See journal/batching.md.
+    pipeline_depth: int | None = None
     eviction_timeout_s: float = 15.0
     max_running: int = 256  # Sequences per group.
     max_queued: int = 256  # Sequences per tenant.
+    replication: Replication = Replication.STREAM
+    # A fixed margin for late replies makes detection times predictable. It is off because a value
+    # that suits a quiet host reroutes needlessly on a noisy one. Set it on dedicated hardware whose
+    # jitter is known. See journal/failure-detection.md.
+    fixed_deadline_s: float | None = None

@@ -39,7 +39,7 @@ def find_degradations(membership: Membership, groups: list[ReplicaGroup]) -> Ite
         replica.slot
         for group in groups
         for worker_id, replica in group.replicas.items()
-        if group.is_protecting(worker_id)
+        if group.replicas.is_protecting(worker_id)
     }
     for slot in list_slots(membership.record.placement.topology):
         if slot not in holders:
@@ -60,6 +60,8 @@ def _get_state(worker: Worker, group: ReplicaGroup | None) -> tuple[WorkerState,
         return "drained", ""
     if event := worker.disconnection:
         return "refused" if event.is_refused else "down", event.reason
+    if worker.defect:
+        return "refused", worker.defect
     if not record.is_member:
         return "spare", ""
     if record.mode != "active":

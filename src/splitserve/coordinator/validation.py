@@ -35,6 +35,8 @@ def validate_worker_event(
     if isinstance(message, StepResult):
         if not _are_token_ids(message.outputs, limits):
             raise InvalidMessageError(f"outputs are not token ids below {limits.vocab_size}")
+        if len(message.trace or b"") % 8:
+            raise InvalidMessageError("trace is truncated")
         return
     if len(message.block_states) % BLOCK_STATE.itemsize:
         raise InvalidMessageError("block_states is truncated")

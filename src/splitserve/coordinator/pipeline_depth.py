@@ -1,0 +1,57 @@
+"""Chooses how many steps are in flight through a worker.
+
+More steps are smaller and cross the pipeline sooner, but each pays the device's fixed cost. The
+token rate peaks where the busiest device is just saturated.
+"""
+
+from collections import defaultdict
+
+from splitserve.coordinator.clock import Clock, IntervalTimer
+from splitserve.rpc.worker_messages import Report
+
+ADJUSTMENT_INTERVAL_S = 0.5
+TARGET_UTILIZATION = 0.95
+MAX_GROWTH = 1.15
+INITIAL_DEPTH_PER_SHARD = 4 / 3  # One step per device, and a third more for the links.
+MAX_DEPTH_PER_SHARD = 2.5
+MIN_DECODE_SHARE = 0.75
+
+
+class PipelineDepth:
+    def __init__(self, clock: Clock, shard_count: int, fixed_depth: int | None) -> None:
+        self.value = self._initial_value = fixed_depth or shard_count * INITIAL_DEPTH_PER_SHARD
+        self._min_value = fixed_depth or shard_count
+        self._max_value = fixed_depth or shard_count * MAX_DEPTH_PER_SHARD
+        self._clock = clock
+        self._timer = IntervalTimer(clock, ADJUSTMENT_INTERVAL_S)
+        self._reports: defaultdict[int, list[tuple[float, float]]] = defaultdict(list)
+        self._step_count = self._row_count = self._output_count = 0
+
+    def record_step(self, row_count: int, output_count: int) -> None:
+        self._step_count += 1
+        self._row_count += row_count
+        self._output_count += output_count
+
+    def record_report(self, worker_id: int, report: Report) -> None:
+        busy_s = sum(step.duration_us for step in report.finished_steps) / 1e6
+        self._reports[worker_id].append((self._clock.now - report.running_us / 1e6, busy_s))
+
+    def adjust_if_due(self) -> bool:
+        if not self._timer.restart_if_due():
+            return False
+        utilization = max(map(_compute_utilization, self._reports.values()), default=0)
+        # Depth sets the size of a step only while there are several decode rows to divide.
+        min_output_count = max(2 * self._step_count, MIN_DECODE_SHARE * self._row_count)
+        if utilization and self._output_count > min_output_count:
+            value = self.value * min(TARGET_UTILIZATION / utilization, MAX_GROWTH)
+            self.value = min(max(value, self._min_value), self._max_value)
+        else:
+            self.value = (self.value + self._initial_value) / 2
+        self._reports.clear()
+        self._step_count = self._row_count = self._output_count = 0
+        return True
+
+
+def _compute_utilization(reports: list[tuple[float, float]]) -> float:
+    elapsed_s = reports[-1][0] - reports[0][0]
+    return min(sum(busy_s for _, busy_s in reports[1:]) / elapsed_s, 1) if elapsed_s > 0 else 0
