@@ -53,3 +53,10 @@ within 1.5 s.
   forever and never learn that it was deposed. The read now runs in its own task.
 - `get_leader_name` once named a paused, deposed etcd leader: the status poll had waited for that
   member across the election. Statuses from an older Raft term are now ignored.
+
+## The timeout went from 1 s to 0.7 s
+
+On separate virtual machines, partitioning the active coordinator stalled 200 short sessions for 1.84
+to 2.02 s, and 200 long ones for 2.34 s, against a target of 2 s. The timeout was the largest part.
+0.7 s is still seven heartbeats, and more than four times the delay after which a commit tries
+another member.

@@ -46,7 +46,7 @@ class Admission:
     def describe_delay(self, sequence: Sequence) -> str:
         """Return what a sequence without an outage is waiting for."""
         if sequence not in self.running:
-            return "waiting for KV memory"
+            return "waiting for admission"
         is_prefilling = self.running[sequence].scheduler.is_prefilling(sequence)
         return "rebuilding KV" if is_prefilling else "waiting for a worker"
 

@@ -9,7 +9,14 @@ import statistics
 from dataclasses import dataclass
 
 from splitserve.coordinator.clock import Clock
-from splitserve.coordinator.health import DurationEstimate, Health, LinkHealth, WorkerHealth
+from splitserve.coordinator.health import (
+    DOWN_TIMEOUT_S,
+    DurationEstimate,
+    Health,
+    LinkHealth,
+    WorkerHealth,
+    judge_delay,
+)
 from splitserve.coordinator.interface import Effects, Route
 from splitserve.rpc.worker_messages import Poll, Report
 
@@ -21,7 +28,6 @@ SLOW_DEVICE_FACTOR = 4
 HUNG_DEVICE_FACTOR = 20
 MIN_MARGIN_S = 0.025
 MAX_MARGIN_S = 1.0
-DOWN_TIMEOUT_S = 2.0
 
 Link = tuple[int, int]  # Sender and receiver.
 
@@ -142,12 +148,10 @@ class FailureDetector:
         return DOWN_TIMEOUT_S if is_sending_inventory else worker.round_trip.base_s + self._margin_s
 
     def _judge_worker(self, worker: WorkerHealth) -> tuple[Health, str]:
-        silence_s = worker.get_silence(self._clock.now)
-        if silence_s > DOWN_TIMEOUT_S:
-            return Health.DOWN, "does not answer"
-        if silence_s > self._get_timeout(worker) and worker.device_evidence < Health.DOWN:
-            return Health.SUSPECT, "answers late"
-        return worker.device_evidence, "runs steps too slowly"
+        health = judge_delay(worker.get_silence(self._clock.now), self._get_timeout(worker))
+        if health < worker.device_evidence:
+            return worker.device_evidence, "runs steps too slowly"
+        return health, "answers late" if health == Health.SUSPECT else "does not answer"
 
     def _judge_device(self, worker: WorkerHealth, report: Report) -> None:
         def get_expected_s(row_count: int) -> float:
@@ -162,20 +166,18 @@ class FailureDetector:
         for step in report.finished_steps:
             has_slow_step |= is_slow(step.duration_us, step.row_count)
             worker.step_time.add_sample(step.duration_us / 1e6, step.row_count)
-        hung_s = DOWN_TIMEOUT_S + HUNG_DEVICE_FACTOR * get_expected_s(report.running_row_count)
-        if report.running_us / 1e6 > hung_s:
-            worker.device_evidence = Health.DOWN
-        else:
-            worker.device_evidence = Health.SUSPECT if has_slow_step else Health.HEALTHY
+        hung_after_s = HUNG_DEVICE_FACTOR * get_expected_s(report.running_row_count)
+        hang_evidence = judge_delay(report.running_us / 1e6 - hung_after_s, self._margin_s)
+        worker.device_evidence = max(
+            hang_evidence, Health.SUSPECT if has_slow_step else Health.HEALTHY
+        )
 
     def _judge_link(self, link: LinkHealth) -> Health:
         if link.is_confirmed and link.verdict.health == Health.HEALTHY:
             return Health.HEALTHY  # It is no longer probed.
-        silence_s = self._clock.now - link.heard_at
-        if silence_s > DOWN_TIMEOUT_S:
-            return Health.DOWN
-        is_heard = link.is_confirmed and silence_s < 3 * POLL_INTERVAL_S + self._margin_s
-        return Health.HEALTHY if is_heard else Health.SUSPECT
+        timeout_s = 3 * POLL_INTERVAL_S + self._margin_s if link.is_confirmed else 0
+        health = judge_delay(self._clock.now - link.heard_at, timeout_s)
+        return health if link.is_confirmed else max(health, Health.SUSPECT)
 
     def _find_lost_steps(self, worker_id: int, report: Report, polled_at: float) -> list[int]:
         now = self._clock.now

@@ -7,13 +7,24 @@ from enum import IntEnum
 MIN_PROBATION_S = 0.5
 MAX_PROBATION_S = 8.0
 RELAPSE_WINDOW_S = 2.0
+STALL_TIMEOUT_S = 0.3
+DOWN_TIMEOUT_S = 2.0
 JITTER_HALF_LIFE_S = 5.0
 
 
 class Health(IntEnum):
     HEALTHY = 0
-    SUSPECT = 1  # Avoided wherever another copy is nearly up to date.
-    DOWN = 2  # Not routed to.
+    SUSPECT = 1  # Avoided wherever another copy is up to date.
+    STALLED = 2  # Avoided even if that means recomputing part of a block.
+    DOWN = 3  # Not routed to.
+
+
+def judge_delay(delay_s: float, timeout_s: float) -> Health:
+    if delay_s > DOWN_TIMEOUT_S:
+        return Health.DOWN
+    if delay_s > timeout_s + STALL_TIMEOUT_S:
+        return Health.STALLED
+    return Health.SUSPECT if delay_s > timeout_s else Health.HEALTHY
 
 
 @dataclass(slots=True)

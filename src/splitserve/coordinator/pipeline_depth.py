@@ -10,17 +10,16 @@ from splitserve.coordinator.clock import Clock, IntervalTimer
 from splitserve.rpc.worker_messages import Report
 
 ADJUSTMENT_INTERVAL_S = 0.5
-TARGET_UTILIZATION = 0.95
+TARGET_UTILIZATION = 0.85  # With jitter, queues grow long before a device is always busy.
 MAX_GROWTH = 1.15
-INITIAL_DEPTH_PER_SHARD = 4 / 3  # One step per device, and a third more for the links.
-MAX_DEPTH_PER_SHARD = 2.5
+MIN_DEPTH_PER_SHARD = 4 / 3  # One step per device, and a third more for the links.
+MAX_DEPTH_PER_SHARD = 2
 MIN_DECODE_SHARE = 0.75
 
 
 class PipelineDepth:
     def __init__(self, clock: Clock, shard_count: int, fixed_depth: int | None) -> None:
-        self.value = self._initial_value = fixed_depth or shard_count * INITIAL_DEPTH_PER_SHARD
-        self._min_value = fixed_depth or shard_count
+        self.value = self._min_value = fixed_depth or shard_count * MIN_DEPTH_PER_SHARD
         self._max_value = fixed_depth or shard_count * MAX_DEPTH_PER_SHARD
         self._clock = clock
         self._timer = IntervalTimer(clock, ADJUSTMENT_INTERVAL_S)
@@ -46,7 +45,7 @@ class PipelineDepth:
             value = self.value * min(TARGET_UTILIZATION / utilization, MAX_GROWTH)
             self.value = min(max(value, self._min_value), self._max_value)
         else:
-            self.value = (self.value + self._initial_value) / 2
+            self.value = (self.value + self._min_value) / 2
         self._reports.clear()
         self._step_count = self._row_count = self._output_count = 0
         return True

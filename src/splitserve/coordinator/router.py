@@ -8,11 +8,16 @@ from typing import NamedTuple
 from splitserve.coordinator.health import Health
 from splitserve.coordinator.interface import Route
 
-# Costs are in tokens to recompute.
+# Costs are in tokens to recompute. A whole lane moves at once, so each costs a hundred rows.
 OTHER_LANE_COST = 1
-FREE_LAG = 16  # A copy that is up to date appears this far behind between two reports.
-DRAINING_COST = 32
-HEALTH_COSTS = {Health.HEALTHY: 0.0, Health.SUSPECT: 64.0, Health.DOWN: math.inf}
+FREE_LAG = 7  # A copy that is up to date appears this far behind between two reports.
+DRAINING_COST = 8
+HEALTH_COSTS = {
+    Health.HEALTHY: 0.0,
+    Health.SUSPECT: 10.0,
+    Health.STALLED: 256.0,
+    Health.DOWN: math.inf,
+}
 
 
 class Candidate(NamedTuple):

@@ -51,4 +51,4 @@ def validate_worker_event(
 
 
 def _are_token_ids(data: bytes, limits: ModelLimits) -> bool:
-    return len(data) % 4 == 0 and bool((np.frombuffer(data, np.uint32) < limits.vocab_size).all())
+    return len(data) % 4 == 0 and max(memoryview(data).cast("I"), default=0) < limits.vocab_size

@@ -13,7 +13,7 @@ from splitserve.tokenlog.keys import KeySpace
 from splitserve.tokenlog.records import LeaderRecord, StateRecord, decode_record
 from splitserve.tokenlog.transaction import FencedTransaction, LeadershipLostError
 
-TAKEOVER_TIMEOUT_S = 1.0
+TAKEOVER_TIMEOUT_S = 0.7
 POLL_INTERVAL_S = 0.05
 # A longer interval between two polls means that etcd or this process stalled. The leader may have
 # been unable to write meanwhile, so the excess does not count towards the timeout.
