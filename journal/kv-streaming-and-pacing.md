@@ -49,6 +49,38 @@ Wrong guesses:
 
 On uncapped loopback with TLS, one worker loaded blobs at 69 to 634 MB/s, depending on the host's load.
 
-**Open.** The pacer cannot tell a busy source or scheduling jitter from a queue on the link. Twelve
-workers that load from one coordinator, uncapped, took between about 12 and 40 s; one run with a 20 ms
-target started the whole cluster in 10 s.
+## Busy sources and jitter
+
+The first pacer took every delay for a queue on the link. Twelve workers that loaded from one
+coordinator, uncapped, sent 4 KiB requests that waited 4 ms each for the coordinator, whose time went
+to the overhead of those requests. Transfer times of that cold start, on six busy cores:
+
+| Change | Transfer | Median request |
+|---|--:|--:|
+| None | Unfinished after 33 s | 4 kB |
+| A: discount the time until the source replies, from a timestamp in the reply | Unfinished after 35 s | 6 kB |
+| B: fewer, larger requests while round trips are long | 29 s | 11 to 22 kB |
+| B and C: a second window that follows the lowest round trip of each 100 ms | Unfinished after 34 s | 9 to 23 kB |
+| A and B | 18 s | 31 to 57 kB |
+| **A, B and C** | 15 s | 81 to 107 kB |
+| For comparison: a 20 ms target | 16 s | 173 to 207 kB |
+
+The simulated link, at 40 Mbit/s unless stated. The last two rows add a queue for requests to the
+test's simulation.
+
+| Link | Before | B and C (KV) | A, B and C (blobs) |
+|---|---|---|---|
+| Idle | 0.99, 1.6 ms | 0.99, 1.5 ms | 0.99, 1.5 ms |
+| 80% load | 0.19, 4.4 ms | 0.19, 4.3 ms | 0.19, 4.3 ms |
+| 33% load, 2 ms of mean jitter each way | 0.12, 0.3 ms | 0.20, 0.5 ms | 0.56, 3.0 ms |
+| The same at 1 Gbit/s | 0.01, 0.2 ms | 0.06, 0.3 ms | 0.54, 2.7 ms |
+| 40% load in both directions | 0.53, 1.8 ms | 0.55, 2.1 ms | 0.58, 2.8 ms |
+| 80% load in both directions | 0.15, 3.3 ms | 0.15, 3.4 ms | 0.19, 6.0 ms |
+
+A also discounts a queue on the path of the requests. A worker that loads weights sends no steps, but
+one that catches up on KV does, so only blob transfers use A.
+
+Rejected in the simulation: the median probe as the base delay (16.7 ms at 80% load), and at most two
+requests per window (0.59 of an idle link with a 5 ms round trip).
+
+**Open.** Without A, KV catch-up leaves most of a jittery link unused.

@@ -3,6 +3,8 @@
 A request gets one reply or a `RemoteError`. The other messages are one-way and may be lost.
 """
 
+import time
+
 import msgspec
 import numpy as np
 
@@ -73,6 +75,7 @@ class GetTensor(Message):
 
 class Data(Message):
     data: bytes
+    replied_at: float = msgspec.field(default_factory=time.monotonic)  # For the reader's pacer.
 
 
 class CopyTensor(Message):

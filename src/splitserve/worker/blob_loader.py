@@ -94,7 +94,7 @@ async def _read_chunks(blob: LoadBlob, pacer: BulkPacer, send_request: _SendRequ
             if not isinstance(reply, Data) or len(reply.data) != read.size:
                 raise CommandError(f"the reply to {read} does not have the requested size")
             reads.popleft()
-            pacer.finish_request(request, read.size, time.monotonic())
+            pacer.finish_request(request, read.size, time.monotonic(), reply.replied_at)
             data[read.offset : read.offset + read.size] = reply.data
     finally:
         for request, _, task in reads:

@@ -54,6 +54,7 @@ class KvFetcher:
         read = self._reads.pop(reply.read_id, None)
         if read is None:
             return
+        # No `replied_at`: reads wait behind steps on this worker's link, and must yield to them.
         self._pacer.finish_request(read.request, len(reply.payload.data), now)
         for kv_range in reply.payload.ranges:
             if (key := (kv_range.block, kv_range.generation)) in self._queue:
