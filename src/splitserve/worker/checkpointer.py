@@ -20,7 +20,7 @@ logger = logging.getLogger(__name__)
 WRITE_INTERVAL_S = 0.2
 SYNC_INTERVAL_S = 1.0
 READ_TIMEOUT_S = 10.0  # A hung disk must not hide the worker's inventory indefinitely.
-BATCH_BYTES = 4 * 2**20  # The KV held outside the pool, unless one block is larger.
+BATCH_BYTES = 4 * 2**20  # Or one block. At most two batches are in memory.
 
 _Item = TypeVar("_Item")
 _Arguments = TypeVarTuple("_Arguments")
@@ -107,14 +107,16 @@ class _PoolCheckpoint:
 
     async def _restore_blocks(self, file: CheckpointFile, entries: list[SealedBlock]) -> None:
         started_at = time.monotonic()
+        verified: dict[SealedBlock, bytes] = {}
         for batch in self._split_batches(entries):
+            # The disk reads this batch while the previous one enters the pool.
+            read = self._thread.submit(file.read_blocks, batch)
+            await self._write_to_pool(verified)
             async with asyncio.timeout(READ_TIMEOUT_S):
-                verified = dict(await self._run_blocking(file.read_blocks, batch))
+                verified = dict(await asyncio.wrap_future(read))
                 damaged = [entry.header.block for entry in batch if entry not in verified]
                 await self._erase_blocks(file, damaged)
-            for entry, data in verified.items():
-                for _ in self._cache.restore_block(entry, data):
-                    await asyncio.sleep(0)
+        await self._write_to_pool(verified)
         self._cache.finish_restore()
         if entries:
             logger.info(
@@ -123,6 +125,11 @@ class _PoolCheckpoint:
                 len(entries),
                 time.monotonic() - started_at,
             )
+
+    async def _write_to_pool(self, blocks: dict[SealedBlock, bytes]) -> None:
+        for sealed, data in blocks.items():
+            for _ in self._cache.restore_block(sealed, data):
+                await asyncio.sleep(0)
 
     async def _erase_obsolete_blocks(self, file: CheckpointFile, blocks: list[int]) -> None:
         stored, sealed = self._stored, self._seals.sealed_blocks
