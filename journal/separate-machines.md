@@ -1,0 +1,104 @@
+# The promises on separate virtual machines
+
+A local cluster shares one kernel, and its proxy has no latency, no TCP backoff and no loss of
+unsynced writes. This check used 20 separate virtual machines, and a recorder and checker that share
+no code with `splitserve bench` and use only HTTP and `splitserve reference`.
+
+**No token was wrong or lost. The rate and the 200 ms stall goal were missed, restoration was slow,
+and a coordinator takeover sometimes stalled streams for more than 2 s.**
+
+## Set-up
+
+- The commands of [deployment.md](../docs/deployment.md), with mutual TLS and API keys. Twelve
+  `roverlake` workers (4 cores each), three log nodes (2), two coordinators (3), two gateways (2) and
+  a client (4); AMD EPYC.
+- The network capped each worker at 40 Mbit/s each way once the weights were loaded. Minimum round
+  trips were mostly 1 to 4 ms. Traffic crossed user-space tunnels, which are slower than a real
+  network, and the machines' speeds vary. Each figure is one observation.
+- 200 clients ran multi-turn conversations without think time. Another created a two-token session
+  each second, without retries, to observe refusals.
+- A stall is the longest gap between two tokens of any stream, rejoin included. Follow-up turns'
+  first tokens are not in it: they took up to 0.31 s when healthy and 0.96 s in worker faults.
+- A power loss kills the processes without closing their connections, and drops unsynced writes.
+
+## Promises
+
+| Promise | Result |
+|---|---|
+| P1 | Held. All 3,486,124 tokens of 12,997 sessions, and their text, equal the reference. Positions were contiguous. The comparison detected a token altered as a control |
+| P2 | Held. Recomputation would hide a lost token, so the stored position was read before each of 495 resumes: none was below the tokens received. All 11,403 streamed sessions replayed identically at the end |
+| P3 | Held: the worst stall for one worker was 931 ms. The goal of 200 ms, rejoin included, was met in 3 of 14 cases |
+| P4 | No violation, but clients see it only indirectly: epochs never decreased or had two owners, and tokens stayed correct after an evicted worker and deposed coordinators returned |
+| P5 | Held. Streams paused at the correct position, and new sessions got 503 `redundancy_exhausted` with `Retry-After` |
+| Takeover within 2 s | Missed in 2 of 4 partitions, measured as the stall: 1.84 to 2.34 s. 4.6 s if only the workers were unreachable |
+| Log leader fault within 1.5 s | Held: 0.60 to 1.22 s in five faults |
+| Streams and access | Held. A chunk arrived at least every 1.03 s, and only gateway faults broke connections. Another key got 404 and an invalid key 401. 318 deleted sessions stayed deleted |
+
+Not checked: garbled replies, slow devices, spares, full disks, HTTPS and real models.
+
+## Unshared contexts of 7,000 to 8,192 tokens (commit 25d00c9)
+
+Prefill of 1.4 million tokens took 226 s.
+
+| State | Median tokens/s per client | Token gap: median, 99th percentile |
+|---|--:|--:|
+| Healthy (target: about 20) | 15.2 | 65, 92 ms |
+| After a worker kill | 10.8 | 92, 122 ms |
+| Caps removed | 21.5 | 46, 73 ms |
+
+The sampled workers, coordinator and etcd leader each used about half a core during restoration.
+
+| Fault | Stall | From the fault's end until the worker had caught up |
+|---|---|---|
+| Worker frozen for 5 s, three times | 192, 221, 213 ms | 7, 8, 11 s |
+| Worker partitioned for 6 s, three times | 218, 355, 169 ms | 12, 13, 7 s |
+| Worker killed, and restarted after 5 s | 193 ms; 432 ms while restoring | Incomplete 397 s after the kill; done 5 s after the caps were removed |
+| Active coordinator partitioned for 6 s | 2.34 s | |
+
+Catch-up outlasted the schedule, so the second and third partitions and the coordinator's began
+while the previous worker was still restoring.
+
+## Shared contexts of up to 1,600 tokens (commit 64ece41)
+
+This commit added KV checkpoints. The healthy rate was 16.0 tokens/s. Partitions lasted 6 s unless
+stated.
+
+| Fault | Stall | Recovery |
+|---|---|---|
+| Worker's outbound, inbound traffic dropped | 223, 219 ms | 11, 9 s; the second began during the first's catch-up |
+| One direction between two workers dropped | 201 ms | 1 s |
+| Worker partitioned for 20 s | 178 ms | Evicted; rejoined unaided, healthy 20 s later |
+| Worker power loss | 411 ms | Weights and checkpoint read in 3 s; still restoring after 149 s, when all machines lost power |
+| Worker drained and added again | 931 ms | 2 s |
+| Worker machine replaced | 499 ms | 256 s from its start: kernels 14 s, weights 172 s, KV 70 s |
+| Active coordinator: two-way, outbound, inbound | 1.98, 1.84, 2.02 s | No connection broke |
+| Active coordinator cut from the workers for 14 s | 4.61 s | The standby took over; two requests got 503 |
+| Log leader: two-way, outbound, inbound | 0.74, 0.70, 1.22 s | About 1 s |
+| Log follower: inbound, power loss | 108, 141 ms | 1 s; 4 s from its restart |
+| Log leader power loss | 604 ms | 8 s from its restart |
+| Log leader's machine replaced | 721 ms | A voter 7 s after its start |
+| Both copies of a shard lost power for 10 s | 23.4 s | Paused after 1 s; all streaming 13 s after the restart |
+| All 19 servers lost power within 2 s, log first | 27.9 s | Serving 9 s after the restart; all streaming after 19 s |
+| No quorum: two log nodes partitioned for 13 s | About 14 s | Paused after 2 s, refusing after 5 s, healthy 1 s after the repair |
+| No quorum: two log nodes lost power, one returned | 24.1 s | Stayed paused; resumed 4 s after `--trust-directory` |
+| No quorum: two log directories deleted | 37.2 s | Stayed paused; all streaming 18 s after `--force-new-cluster`, with no token lost |
+| Gateway power loss | 24.4 s | The recorder's 12 s read timeout ran into the quorum partition, so the figure is not the product's. All 96 streams resumed |
+
+The log machine's replacement and the `--trust-directory` outage overlapped the worker machine's
+replacement; their intervals are excluded from its stall. The loss of both copies overlapped the
+restoration after the worker's power loss.
+
+## Defects observed at these commits
+
+1. **Bulk transfers leave the link idle.** KV was restored at 9.5 Mbit/s at first and about 6 on
+   average, while the survivor sent 23 of its 40 Mbit/s. Weights reached an idle worker at 12 Mbit/s.
+   An untested guess is that round-trip jitter exceeds the pacer's 2 ms delay target. The first
+   estimate of 330 s for the restoration was wrong, because the rate fell.
+2. **Healthy links are suspected of losing steps:** 57 times in the four minutes without one worker,
+   and once with no fault at all. Every worker stall above 230 ms coincided with such a suspicion.
+3. **Status misleads during transitions.** After a takeover, it reports `shard 0 has no live copy`
+   and `/health` is 503 for up to 0.4 s. At the first start it reports `no coordinator is active`
+   while the coordinator waits for workers. After the full power loss it was `healthy` 9 s before
+   the last stream resumed.
+4. **A log node with an empty directory suggested `--trust-directory`** while the only node with data
+   was stopped.
