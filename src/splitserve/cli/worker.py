@@ -19,6 +19,7 @@ from splitserve.cli.options import (
     run_node,
 )
 from splitserve.rpc.tls import require_credentials
+from splitserve.user_cache import get_cache_directory
 
 DEFAULT_MEMORY_SHARE = 0.75
 DEFAULT_THREAD_COUNT = min(max((os.cpu_count() or 1) // 2, 1), 8)
@@ -96,5 +97,4 @@ def _get_default_memory_limit() -> int:
 
 
 def _get_default_directory(port: int) -> Path:
-    cache_directory = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
-    return cache_directory / "splitserve" / f"worker-{port}"
+    return get_cache_directory() / f"worker-{port}"

@@ -5,13 +5,14 @@ A damaged entry or an unwritable directory only costs the time to compute the di
 """
 
 import contextlib
-import os
 import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
 import blake3
 import msgspec
+
+from splitserve.user_cache import get_cache_directory
 
 
 def hash_value(value: object) -> str:
@@ -21,8 +22,7 @@ def hash_value(value: object) -> str:
 
 def get_cached_digest(key: object, compute_digest: Callable[[], str]) -> str:
     """Return the result of `compute_digest`. `key` must cover everything that it depends on."""
-    cache_home = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
-    path = cache_home / "splitserve" / "digests-v1" / hash_value(key)
+    path = get_cache_directory() / "digests-v1" / hash_value(key)
     with contextlib.suppress(OSError, ValueError):
         digest, checksum = path.read_text().split()
         if checksum == hash_value((key, digest)):

@@ -10,6 +10,7 @@ import sys
 from pathlib import Path
 
 from splitserve.errors import UserError
+from splitserve.user_cache import get_cache_directory
 
 logger = logging.getLogger(__name__)
 
@@ -20,8 +21,7 @@ def find_etcd() -> Path:
     """Return etcd from `PATH`, or else a pinned conda-forge build in the user's cache."""
     if executable := shutil.which("etcd"):
         return Path(executable)
-    cache_directory = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
-    prefix = cache_directory / "splitserve" / f"etcd-{ETCD_VERSION}"
+    prefix = get_cache_directory() / f"etcd-{ETCD_VERSION}"
     completion_marker = prefix / ".complete"
     if not completion_marker.exists():
         prefix.parent.mkdir(parents=True, exist_ok=True)
