@@ -83,4 +83,7 @@ one that catches up on KV does, so only blob transfers use A.
 Rejected in the simulation: the median probe as the base delay (16.7 ms at 80% load), and at most two
 requests per window (0.59 of an idle link with a 5 ms round trip).
 
-**Open.** Without A, KV catch-up leaves most of a jittery link unused.
+**Reversed: KV uses A too.** Without it, a worker on separate virtual machines had not caught up after
+397 s, with almost half of the link idle. Time to redundancy ranks above the token rate. In
+`benchmarks/scheduler_model.py`, A alone cut the catch-up after a 4 s freeze from 3.7 and 3.3 s to 2.5
+and 2.3 s, and the worst gap during it stayed below 100 ms.

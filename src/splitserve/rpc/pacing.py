@@ -128,16 +128,15 @@ class BulkPacer:
         return PacedRequest(size, now, self._delivered_bytes, self._round_trip_s)
 
     def finish_request(
-        self, request: PacedRequest, byte_count: int, now: float, replied_at: float | None = None
+        self, request: PacedRequest, byte_count: int, now: float, replied_at: float
     ) -> None:
-        """With `replied_at`, on the source's clock, any delay before it is not queueing."""
+        """`replied_at` is on the source's clock. Any delay before it is not queueing."""
         self._in_flight_bytes -= request.size
         self._delivered_bytes += byte_count
         self._round_trip_s = max(now - request.sent_at, 1e-6)
         base_delay_s = -self._negated_round_trips.add_sample(-self._round_trip_s, now)
         waiting_s = self._round_trip_s - base_delay_s
-        if replied_at is not None:
-            base_delay_s += self._source_delay.add_sample(request.sent_at, replied_at, now)
+        base_delay_s += self._source_delay.add_sample(request.sent_at, replied_at, now)
         if request.size == PROBE_BYTES:
             return
         # Replies that arrive in a burst shorten one round trip, but not two in succession.

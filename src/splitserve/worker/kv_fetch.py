@@ -54,8 +54,7 @@ class KvFetcher:
         read = self._reads.pop(reply.read_id, None)
         if read is None:
             return
-        # No `replied_at`: reads wait behind steps on this worker's link, and must yield to them.
-        self._pacer.finish_request(read.request, len(reply.payload.data), now)
+        self._pacer.finish_request(read.request, len(reply.payload.data), now, reply.replied_at)
         for kv_range in reply.payload.ranges:
             if (key := (kv_range.block, kv_range.generation)) in self._queue:
                 self._queue[key] = kv_range.offset + kv_range.token_count

@@ -53,6 +53,7 @@ class KvReadReply(Message):
     read_id: int
     payload: KvPayload
     finished_count: int  # The leading ranges of which the source has nothing more.
+    replied_at: float  # On the source's clock, for the reader's pacer.
 
 
 class Ping(Message):

@@ -54,7 +54,7 @@ class KvReplica:
             case KvRead():
                 token_limit = min(message.token_limit, self.cache.count_tokens(MAX_REQUEST_BYTES))
                 payload, finished_count = self.cache.read_payload(message.ranges, token_limit)
-                reply = KvReadReply(message.read_id, payload, finished_count)
+                reply = KvReadReply(message.read_id, payload, finished_count, now)
                 self._effects.send_to_peer(sender.worker_id, reply)
             case KvReadReply():
                 self._schedule_write(message.payload, origin)
