@@ -88,6 +88,8 @@ class CoordinatorCore:
     def get_status(self) -> ClusterStatus:
         membership = self.membership
         outage = self.groups[0].outage if all(group.outage for group in self.groups) else None
+        if outage and not self.admission.describe_outage():
+            outage = "the coordinator is contacting the workers after its election"
         outage = LOG_OUTAGE if self._commits.is_unavailable else outage
         degradations = list(find_degradations(membership, self.groups))
         if self._commits.is_stalled:

@@ -103,7 +103,11 @@ class _Supervisor:
                     return StartMode.RESUME
                 if time.monotonic() > warning_time:
                     warning_time = time.monotonic() + WARNING_INTERVAL_S
-                    logger.warning("%s stays out: %s", self._config.name, _describe_remedy(states))
+                    logger.warning(
+                        "%s stays out: %s",
+                        self._config.name,
+                        _describe_remedy(self._config.name, states),
+                    )
                 await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _run_member(self, mode: StartMode) -> None:
@@ -155,13 +159,17 @@ def _build_bootstrap_flags(cluster_state: str, peer_urls: Mapping[str, str]) -> 
     }
 
 
-def _describe_remedy(states: Mapping[str, peers.MemberState]) -> str:
+def _describe_remedy(own_name: str, states: Mapping[str, peers.MemberState]) -> str:
     if unreachable := ", ".join(name for name, state in states.items() if state is None):
-        return (
+        remedy = (
             f"there is no quorum, and {unreachable} may have the only copy of acknowledged writes. "
-            f"Start {unreachable} (with an empty --dir if the disk is lost). If that is impossible "
-            "and this node's directory was not rolled back, run this command once with "
-            "--trust-directory"
+            f"Start {unreachable} (with an empty --dir if the disk is lost)"
+        )
+        if states[own_name] == peers.Stopped(None):
+            return remedy
+        return (
+            f"{remedy}. If that is impossible and this node's directory was not rolled back, "
+            "run this command once with --trust-directory"
         )
     if peers.can_create_cluster(states):
         return "no member has data. For a new cluster, run this command with --create on every node"
