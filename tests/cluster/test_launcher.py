@@ -83,6 +83,8 @@ def directory(tmp_path_factory):
     # The path is longer than a Unix socket address.
     directory = tmp_path_factory.mktemp("cluster") / ("x" * 120)
     with start_launcher(directory, "--shards", "2", "--spares", "1", "--api-key", "secret"):
+        # A stand-in gateway reports healthy whether or not the other nodes listen yet.
+        wait_until(lambda: all(map(is_answering, read_cluster_file(directory)["nodes"])))
         yield directory
 
 

@@ -91,7 +91,7 @@ def test_rebuild_computes_a_shared_prefix_once(cluster):
         cluster.inject_fault("kill", "worker-3")
         load.wait_for_pause()
         scheduled_before = cluster.get_counter("scheduled_tokens")
-        cluster.inject_fault("restart", "worker-1")
+        cluster.inject_fault("wipe-restart", "worker-1")
         load.wait_for_progress()
         scheduled_count = cluster.get_counter("scheduled_tokens") - scheduled_before
         assert scheduled_count - count_delivered_tokens(load) < 1.5 * len(prefix)

@@ -73,6 +73,7 @@ def test_deferred_kv_is_dropped_if_its_sender_is_fenced(network):
 def test_kv_of_another_shard_is_ignored(network):
     sender, receiver = network.workers
     receiver.core.attach_empty_pool("another shard", LAYOUT, 0.0)
+    network.configure_worker(receiver, [sender.member, receiver.member], 2)
     sender.run_step(create_step(CHAIN, [1]))
     assert network.deliver_packets()
     assert receiver.get_states() == {}
