@@ -1,0 +1,48 @@
+# Failure detection: poll when a step is late, and hedge only to a current copy
+
+## Problem
+
+A token takes 35 to 55 ms, and repeating a lane's hundred rows on the survivor takes about one more
+token time. A 200 ms stall therefore leaves about 100 ms to notice a freeze, a cut link or a slow
+device, and to say which of twelve workers and twenty links has it. The same code must not accuse a
+real model whose steps take seconds.
+
+## Options
+
+Only the last was built. The message rates are computed.
+
+| Option | Messages/s to the coordinator, 12 workers | Weakness |
+|---|--:|---|
+| Heartbeats every 10 ms | 1,200 | Misses a hung device and a cut link |
+| A message after each hop | 2,600 | Six times the results' own rate |
+| Hedge every late step on the opposite route | 0 | Never learns whom to avoid, and has no opposite route once a worker is down |
+| **Poll every 100 ms, and at once when a step is 25% late** | 120, more while steps are late | Costs one round trip |
+
+A poll harms nobody, so its trigger can be aggressive. The reports list finished and pending steps,
+which locates the fault. They also refresh the KV counts just before the failover needs them: isolating
+a worker at full load rerouted 100 sequences and recomputed 100 and 110 tokens in two runs.
+
+The reply deadline is the largest of 25 ms, twice the group's **median** peak jitter, and half a step's
+latency. With a worker's own jitter, a slow worker would extend its own deadline. The core's clock
+advances at most 15 ms per event, so its own pauses accuse nobody.
+
+`--fixed-deadline` replaces that deadline with a constant. It has not been compared with the adaptive
+one on real processes.
+
+## Wrong guesses
+
+**"A false suspicion is harmless."** The router first accepted a lag of 64 tokens to avoid a suspect,
+and 16 to return to a lane. Both look small, but a hundred sequences move together. On separate virtual
+machines, one link suspicion moved a lane onto a copy that was catching up, and streams stalled for
+931 ms. In two of three freezes, the worst gap came two seconds after the worker resumed. The limits are
+now 10 and 7 tokens. A new state, `STALLED`, accepts 256 after 0.3 s of continued evidence, so that a
+prompt on a frozen worker does not wait the full 2 s.
+
+**"A step that never arrived blames its link."** A worker that wakes answers its queued poll before it
+reads its queued steps. Links are no longer blamed while either end is suspect.
+
+**"The log's heartbeat shows that the coordinator is alive."** A coordinator that reached etcd but no
+worker, or no gateway, kept the leadership, and no token flowed for the 60 s of the test. Resigning on
+every outage would make the coordinators alternate whenever a shard is really lost. Instead gateways
+report the outage to the standby, which takes over only if it reaches what the leader cannot. Cut off
+from all workers, the stall was 4.6 s.

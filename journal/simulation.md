@@ -1,0 +1,32 @@
+# The simulation
+
+## Problem
+
+The dangerous bugs need a late message, a reused block and a change of membership at the same moment.
+Real-process tests reach a few such schedules a minute.
+
+## Design
+
+The production coordinator and worker cores run in virtual time. The model is a hash over every earlier
+KV position, so any stale position changes the output. Pools have 24 to 96 blocks of 8 tokens, so blocks
+are reused within a second. Each seed draws its topology and a subset of the fault kinds.
+
+Stale data from a deterministic model is usually correct data, so removing the fencing would go
+unnoticed. The network therefore alters every message from a worker that its receiver knows to be fenced.
+
+The log, the gateway and the device are models. The servers around the cores, the KV checkpoints and
+etcd are covered only by real-process tests.
+
+## What it found
+
+| Finding | Frequency | Fix |
+|---|---|---|
+| A wrong token: KV writes deferred behind a hung step landed in the worker's next pool, after it changed shard. Only the server's wait for an idle device prevented this in production | 2 of 3,000 seeds; none of the first 200 | A detached pool discards its deferred writes |
+| A deleted session's KV stayed on a worker after one lost `DropBlocks` | Within 25 seeds, under `replay` | The coordinator remembers the generations that each worker holds, and repeats the command. This replaced three special cases |
+| `verify` blamed nobody when the sequence moved to another group | 1 of 10 seeds | See replication-policies.md |
+
+The first guess for the wrong token was that queued steps ran on the new pool. That was possible too and
+is fixed, but both seeds still failed.
+
+A regression test pinned to those seeds stopped reaching the state after the next change to the
+scheduler. Two direct tests of the worker core replaced it.
