@@ -1,0 +1,129 @@
+"""Behaviour that the random schedules do not check: queue limits, rebuild order and spares."""
+
+import itertools
+from array import array
+
+from splitserve.coordinator.interface import GatewayMessage
+from splitserve.coordinator.replication import Replication
+from splitserve.rpc.session_messages import (
+    DeleteSession,
+    OpenSession,
+    Refused,
+    SessionRequest,
+    SessionSnapshot,
+    SessionUpdates,
+)
+from splitserve.rpc.worker_messages import DropBlocks
+from splitserve.tensor.sampling import SamplingParams
+from tests.simulation.engine import Process
+from tests.simulation.model import VOCAB_SIZE
+from tests.simulation.world import World
+
+
+class RecordingGateway(Process):
+    """The world's only client. Session `i` uses channel `i`."""
+
+    def __init__(self, world):
+        super().__init__(world.engine, "gateway")
+        self.replies = {}
+        self.token_times = {}  # By channel, of the first token since this was cleared.
+        self._world = world
+        world.wait_until_healthy()
+        world.clients = [self]
+
+    def send_command(self, command):
+        self._world.leader.dispatch_event(GatewayMessage(0, command))
+
+    def open_session(self, channel, tenant="tenant"):
+        prompt = array("i", self._world.rng.choices(range(VOCAB_SIZE), k=100)).tobytes()
+        request = SessionRequest(str(channel), tenant, prompt, SamplingParams(), 28, (), b"")
+        self.send_command(OpenSession(channel, request))
+
+    def check_logged(self, message):
+        """`SimulatedClient` checks P2."""
+
+    def receive_message(self, message):
+        if not isinstance(message, SessionUpdates):
+            self.replies[message.channel] = message
+            return
+        for update in message.updates:
+            if update.token_ids:
+                self.token_times.setdefault(update.channel, self.engine.now)
+
+
+def create_world(copy_count, has_spare=False):
+    """Return the first world with one group, the largest pool and the given redundancy."""
+    worlds = (World(seed, Replication.STREAM, (copy_count,)) for seed in itertools.count())
+    return next(
+        world
+        for world in worlds
+        if (world.placement.topology.group_count, world.placement.block_count) == (1, 96)
+        and (len(world.workers) > world.placement.topology.slot_count) == has_spare
+    )
+
+
+def test_full_queue_refuses_at_once_and_only_its_own_tenant():
+    world = create_world(copy_count=1)
+    gateway = RecordingGateway(world)
+    session_count = world.settings.max_queued + 50
+    for channel in range(session_count):
+        gateway.open_session(channel)
+    world.engine.run_for(0.04)
+    assert len(gateway.replies) == session_count
+    codes = {reply.code for reply in gateway.replies.values() if isinstance(reply, Refused)}
+    assert codes == {"capacity_exceeded"}
+    admission = world.leader.core.admission
+    assert admission.queued_count == world.settings.max_queued
+
+    gateway.open_session(session_count, tenant="other")
+    world.wait_until(lambda: session_count in gateway.token_times, "the other tenant waits")
+    assert isinstance(gateway.replies[session_count], SessionSnapshot)
+    assert admission.queued_count > world.settings.max_queued - 10
+
+
+def test_sessions_resume_one_after_another_when_all_kv_of_a_shard_is_lost():
+    world = create_world(copy_count=1)
+    gateway = RecordingGateway(world)
+    for channel in range(3):
+        gateway.open_session(channel)
+    world.wait_until(lambda: len(gateway.token_times) == 3, "a session has no token")
+    world.kill_worker(0, downtime_s=0.5)
+    world.engine.run_for(0.4)
+    gateway.token_times.clear()
+    scheduler = world.leader.core.groups[0].scheduler
+    for _ in range(2000):
+        world.engine.run_for(0.001)
+        assert len(scheduler.steps) <= world.settings.pipeline_depth
+    gaps_s = [end - start for start, end in itertools.pairwise(gateway.token_times.values())]
+    assert len(gaps_s) == 2
+    assert min(gaps_s) > 0.01  # One context takes a device at least 0.02 s.
+
+
+def test_lost_erasure_command_is_repeated():
+    def drop_first_erasure(connection, message):
+        if isinstance(message, DropBlocks) and not lost_commands:
+            lost_commands.append(message)
+        else:
+            receive_message(connection, message)
+
+    world = create_world(copy_count=1)
+    gateway, worker, lost_commands = RecordingGateway(world), world.workers[0], []
+    receive_message = worker.receive_control_message
+    worker.receive_control_message = drop_first_erasure
+    gateway.open_session(0)
+    world.engine.run_for(2)
+    gateway.send_command(DeleteSession(1, "0", "tenant"))
+    world.engine.run_for(1)
+    assert lost_commands
+    assert not worker.core.replica.cache.table.headers
+
+
+def test_spare_replaces_a_worker_at_its_second_restart():
+    world = create_world(copy_count=2, has_spare=True)
+    world.start_clients()
+    for is_member in (True, False):
+        world.kill_worker(0, downtime_s=0.1)
+        world.engine.run_for(0.5)
+        world.wait_until_healthy()
+        assert world.leader.core.membership.workers[0].record.is_member == is_member
+    world.check_recovery()
