@@ -93,3 +93,14 @@ def test_sessions_resume_after_every_process_is_killed(create_cluster):
             stream.resume_reading()
         resumed.wait_for_state("healthy")
         assert resumed.get_counter("weight_bytes_sent") == 0
+
+
+def test_missing_standby_degrades_the_state(cluster):
+    active = cluster.wait_for_state("healthy")["coordinator"]
+    [standby] = set(cluster.list_nodes("coordinator")) - {active}
+    cluster.inject_fault("kill", standby)
+    status = cluster.wait_for_status(
+        lambda status: "coordinator" in status["degraded_roles"], "the standby is missed"
+    )
+    assert status["state"] == "degraded"
+    cluster.inject_fault("restart", standby)

@@ -176,8 +176,10 @@ class FaultScheduler:
         status = statuses[0]
         if node_set.role == "gateway":
             return len(statuses) == len(self._target.urls)
-        if node_set.role != "worker" or status.state != "degraded":
+        if status.state != "degraded":
             return status.state == "healthy"
+        if node_set.role != "worker":
+            return node_set.role not in status.degraded_roles
         current_workers = {
             worker.name
             for worker in status.workers

@@ -35,6 +35,7 @@ class Status(msgspec.Struct):
     shards: list[ShardStatus]
     workers: list[WorkerStatus]
     reason: str | None = None
+    degraded_roles: tuple[str, ...] = ()
 
 
 class Monitor:

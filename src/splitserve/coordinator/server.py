@@ -83,9 +83,7 @@ class CoordinatorServer:
             return None
         status = self._term.core.get_status()
         status.counters["weight_bytes_sent"] = self._store.sent_bytes
-        if status.state == "healthy" and self._log_problem:
-            status.state, status.reason = "degraded", self._log_problem
-        return status
+        return status.add_degradation("log", self._log_problem) if self._log_problem else status
 
     def _build_announcement(self) -> Announcement:
         return Announcement(

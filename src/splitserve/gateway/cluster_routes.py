@@ -44,6 +44,7 @@ class ClusterRoutes:
         body: dict[str, Any] = {
             "state": "unavailable",
             "reason": None,
+            "degraded_roles": [],
             "model": self._tokenizer.name,
             "coordinator": None,
             "log_leader": self._pool.get_log_leader(),
@@ -54,8 +55,8 @@ class ClusterRoutes:
         }
         if announcement := self._pool.last_active:
             body["coordinator"] = announcement.name
-            for field in ("state", "reason", "epoch", "eviction_count", "shards", "workers"):
-                body[field] = getattr(announcement.status, field)
+            status = self._pool.get_status() or announcement.status
+            body |= {field: getattr(status, field) for field in body if hasattr(status, field)}
         if outage := self._pool.get_outage():
             body |= {"state": "unavailable", "reason": outage.message, "coordinator": None}
         return JsonResponse(body)

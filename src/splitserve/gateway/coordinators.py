@@ -8,8 +8,6 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from splitserve.gateway.errors import ApiError
 from splitserve.rpc.connection import Connection
 from splitserve.rpc.endpoint import Endpoint
@@ -93,9 +91,9 @@ class CoordinatorPool:
         """Return None unless a coordinator is active."""
         status = self._peers[self._active].announcement.status if self._active else None
         # Coordinators do not talk to each other, so only a gateway can see a missing standby.
-        if status and status.state == "healthy" and len(self._peers) < self._coordinator_count:
+        if status and len(self._peers) < self._coordinator_count:
             reason = f"{len(self._peers)} of {self._coordinator_count} coordinators answer"
-            return replace(status, state="degraded", reason=reason)
+            return status.add_degradation("coordinator", reason)
         return status
 
     def get_log_leader(self) -> str | None:

@@ -156,6 +156,15 @@ class ClusterStatus(msgspec.Struct):
     workers: list[WorkerStatus]
     counters: dict[str, int]  # Since the election.
     gauges: dict[str, float]
+    degraded_roles: tuple[str, ...] = ()  # The roles that lack redundancy.
+
+    def add_degradation(self, role: str, reason: str) -> "ClusterStatus":
+        return msgspec.structs.replace(
+            self,
+            state="degraded" if self.state == "healthy" else self.state,
+            reason=f"{self.reason}; {reason}" if self.reason else reason,
+            degraded_roles=(*self.degraded_roles, role),
+        )
 
 
 class Announcement(Message):
