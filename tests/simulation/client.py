@@ -40,7 +40,7 @@ class SimulatedClient(Process):
         self._received, self._expected = [], []
         self._token_at = None
         self._is_paused = False
-        self.call_later(self._rng.uniform(0, 0.3), self._start_turn)
+        self.call_later(self._rng.uniform(0, 0.3), self.start_turn)
 
     def repeat_command(self):
         """Send the open command to the present leader, as a gateway does after a takeover."""
@@ -94,7 +94,7 @@ class SimulatedClient(Process):
     def _close_channel(self):
         self._channel = self._build_command = self._token_at = None
 
-    def _start_turn(self):
+    def start_turn(self):
         rng = self._rng
         if self._world.is_stopping:
             return
@@ -118,7 +118,7 @@ class SimulatedClient(Process):
         self._history += self._received
         self._close_channel()
         self.request = None
-        self.call_later(self._rng.choice([0, 0.05, 0.5]), self._start_turn)
+        self.call_later(self._rng.choice([0, 0.05, 0.5]), self.start_turn)
 
     def _handle_refusal(self, refusal):
         if refusal.code == "session_not_found":

@@ -104,7 +104,7 @@ class SimulatedCoordinator(Process):
         if previous:
             previous.reset()
 
-    def release_worker(self, worker_id):
+    def release_worker(self, worker_id, erase):
         if connection := self._connections.pop(worker_id):
             connection.reset()
 

@@ -33,7 +33,9 @@ class World:
             block_count=rng.choice([24, 48, 96]),  # Few, so that blocks are reused quickly.
             block_size=BLOCK_SIZE,
         )
-        self.settings = Settings(rng.randint(1, 4), eviction_timeout_s=1.0, replication=replication)
+        self.settings = Settings(
+            rng.randint(1, 4), eviction_timeout_s=1.0, has_credentials=True, replication=replication
+        )
         worker_count = topology.slot_count + rng.choice([0, 0, 1, 2])
         self.workers = [SimulatedWorker(self, worker_id) for worker_id in range(worker_count)]
         addresses = {worker.name: f"{worker.name}:1" for worker in self.workers}

@@ -10,6 +10,10 @@ def list_shard_workers(cluster):
     return [set(shard["workers"]) for shard in cluster.get_status()["shards"]]
 
 
+def read_coordinator_logs(cluster):
+    return "".join(path.read_text() for path in cluster.directory.glob("logs/coordinator-*.log"))
+
+
 def list_digests(cluster, worker):
     return {path.name for path in cluster.get_node_directory(worker).glob("blobs-*/*")}
 
@@ -56,7 +60,8 @@ def test_added_worker_replaces_a_removed_one_across_a_takeover(
         cluster.inject_fault("kill", "worker-2")
 
 
-def test_rolling_reboot_fails_no_session(cluster):
+def test_rolling_reboot_of_twelve_workers_fails_no_session(create_cluster):
+    cluster = create_cluster("--shards=6", "--eviction-timeout=3")
     eviction_count = cluster.get_status()["eviction_count"]
     with run_load(cluster) as load:
         for index, worker in enumerate(cluster.list_nodes("worker")):
@@ -106,3 +111,16 @@ def test_three_groups_survive_faults_and_the_loss_of_a_group(create_cluster):
             load.start_stream(create_body(seed, prompt_length=100))
         load.wait_for_progress()  # The sessions of group 1 move to the other groups.
         assert cluster.get_status()["state"] == "degraded"
+
+
+def test_member_added_again_under_another_address_keeps_its_weights(cluster):
+    port = cluster.get_workers()["worker-0"]["address"].rpartition(":")[2]
+    with run_load(cluster) as load:
+        sent_bytes = cluster.get_counter("weight_bytes_sent")
+        body = {"address": f"localhost:{port}"}
+        assert cluster.send_request("POST", "/admin/workers/twin/add", body)[0] in (200, 202)
+        wait_until(lambda: "twin is the same" in read_coordinator_logs(cluster), "it is noticed")
+        cluster.wait_for_state("healthy")
+        load.fail_over_from("worker-2")
+        assert "twin" not in cluster.get_workers()
+        assert cluster.get_counter("weight_bytes_sent") == sent_bytes

@@ -103,6 +103,7 @@ def run_coordinator(
             eviction_timeout,
             max_running,
             max_queued,
+            credentials is not None,
             replication,
             fixed_deadline / 1000 if fixed_deadline else None,
         ),

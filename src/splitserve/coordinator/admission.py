@@ -71,6 +71,12 @@ class Admission:
         self._resumed_queue.pop(sequence, None)
         self._tenant_queues.get(sequence.tenant, {}).pop(sequence, None)
 
+    def restart_sequences(self, sequences: Collection[Sequence]) -> None:
+        """Give running sequences new blocks in place of invalidated ones."""
+        for sequence in sequences:
+            self.withdraw_sequence(sequence)
+            self._resumed_queue[sequence] = None
+
     def label_blocks(
         self, group_index: int, tags: Iterable[int], sessions: Collection[StoredSession]
     ) -> None:

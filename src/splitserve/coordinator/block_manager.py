@@ -75,11 +75,15 @@ class BlockManager:
         self._free_erased_blocks(sequence.blocks[-1])
         sequence.blocks = []
 
-    def invalidate_sequence(self, sequence: Sequence) -> None:
-        """Keep the blocks of `sequence` out of later matches, because their KV may be wrong."""
-        for block in sequence.blocks:
+    def list_blocks(self) -> list[Block]:
+        return [block for blocks in self._blocks_by_tag.values() for block in blocks]
+
+    def invalidate_blocks(self, blocks: Iterable[Block]) -> None:
+        """Keep blocks whose KV may be wrong out of later matches, and erase them once released."""
+        for block in blocks:
             block.is_erased = True
             self.index.remove_block(block)
+            self._free_erased_blocks(block)
 
     def erase_tag(self, tag: int) -> None:
         """Erase a session's blocks. Those that other sessions share go with the last of them."""

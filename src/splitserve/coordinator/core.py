@@ -11,6 +11,7 @@ from splitserve.coordinator.cluster_state import ClusterRecord
 from splitserve.coordinator.commit_queue import LOG_OUTAGE, CommitQueue
 from splitserve.coordinator.group import ReplicaGroup
 from splitserve.coordinator.membership import Membership
+from splitserve.coordinator.replication import Replication
 from splitserve.coordinator.sessions import SessionTable
 from splitserve.coordinator.settings import Settings
 from splitserve.coordinator.status import describe_shards, describe_worker, find_degradations
@@ -58,6 +59,7 @@ class CoordinatorCore:
         placement = self._placement = record.placement
         clock = self._clock = Clock(monotonic_s)
         self._effects = effects
+        self._settings = settings
         self._limits = ModelLimits(vocab_size, placement.topology.context_length)
         self._review_timer = IntervalTimer(clock, REVIEW_INTERVAL_S)
         self._commits = CommitQueue(clock, effects)
@@ -92,19 +94,18 @@ class CoordinatorCore:
             outage = "the coordinator is contacting the workers after its election"
         outage = LOG_OUTAGE if self._commits.is_unavailable else outage
         degradations = list(find_degradations(membership, self.groups))
-        if self._commits.is_stalled:
-            degradations.append(LOG_OUTAGE)
         counters = self.counters.copy()
         for group in self.groups:
             counters.update(group.counters)
         replicas = [replica for group in self.groups for replica in group.replicas.values()]
-        return ClusterStatus(
+        status = ClusterStatus(
             state="unavailable" if outage else "degraded" if degradations else "healthy",
             reason=outage or "; ".join(degradations) or None,
             epoch=membership.epoch,
             eviction_count=membership.eviction_count,
             shards=describe_shards(membership),
             workers=[describe_worker(membership, worker) for worker in membership.workers.values()],
+            degraded_roles=("worker",) if degradations else (),
             counters=dict(counters),
             gauges={
                 "num_requests_running": len(self.admission.running),
@@ -114,6 +115,8 @@ class CoordinatorCore:
                 "device_overruns": sum(replica.overrun_count for replica in replicas),
             },
         )
+        is_log_late = self._commits.is_stalled and not self._commits.is_unavailable
+        return status.add_degradation("log", LOG_OUTAGE) if is_log_late else status
 
     def _dispatch_event(self, event: events.Event) -> None:
         match event:
@@ -141,8 +144,7 @@ class CoordinatorCore:
             case events.KvPoolReady(worker_id, graph):
                 self.membership.handle_kv_pool(worker_id, graph)
             case events.WeightsReady(worker_id):
-                if group := self.membership.get_group(worker_id):
-                    group.enable_replica(worker_id)
+                self.membership.handle_weights(worker_id)
 
     def _handle_tick(self) -> None:
         for group in self.groups:
@@ -167,8 +169,7 @@ class CoordinatorCore:
                     if outcome is Outcome.AGREED:
                         self.sessions.handle_token(sequence)
                     elif outcome is Outcome.DISPUTED:
-                        self.admission.withdraw_sequence(sequence)
-                        self.admission.submit_sequence(sequence, is_resumed=True)
+                        self.admission.restart_sequences([sequence])
             case StepRejected():
                 group.handle_rejection(worker_id, message)
             case Report():
@@ -176,6 +177,10 @@ class CoordinatorCore:
                 group.handle_report(worker_id, message)
         while group.defects:
             self.membership.handle_defect(*group.defects.popitem())
+            if self._settings.replication != Replication.VERIFY:
+                # Its output has reached its replicas and all later shards, since an unknown time.
+                group.blocks.invalidate_blocks(group.blocks.list_blocks())
+                self.admission.restart_sequences(list(group.scheduler.cursors))
 
     def _handle_gateway_message(self, channel: Channel, message: ChannelMessage) -> None:
         if isinstance(message, Unsubscribe):

@@ -26,6 +26,9 @@ POLL_RETRY_S = 0.5
 LATE_STEP_FACTOR = 1.25
 SLOW_DEVICE_FACTOR = 4
 HUNG_DEVICE_FACTOR = 20
+MAX_COPY_RATIO = 1.5  # A device's expected step time, relative to its shard's fastest.
+MIN_FAILURE_BACKOFF_S = 0.25
+MAX_FAILURE_BACKOFF_S = 32.0
 MIN_MARGIN_S = 0.025
 MAX_MARGIN_S = 1.0
 
@@ -60,8 +63,8 @@ class FailureDetector:
     def is_silent(self, worker_id: int) -> bool:
         return self.workers[worker_id].get_silence(self._clock.now) > DOWN_TIMEOUT_S
 
-    def add_worker(self, worker_id: int) -> None:
-        self.workers[worker_id] = WorkerHealth()
+    def add_worker(self, worker_id: int, shard: int) -> None:
+        self.workers[worker_id] = WorkerHealth(shard)
         self._poll_worker(worker_id)
 
     def remove_worker(self, worker_id: int) -> None:
@@ -98,6 +101,13 @@ class FailureDetector:
             if link := self.links.get((sender, worker_id)):
                 link.heard_at, link.is_confirmed = now, True
         return self._find_lost_steps(worker_id, report, polled_at)
+
+    def record_device_failure(self, worker_id: int) -> None:
+        worker = self.workers[worker_id]
+        if self._clock.now >= worker.failed_until:
+            backoff_s = max(2 * worker.failure_backoff_s, MIN_FAILURE_BACKOFF_S)
+            worker.failure_backoff_s = min(backoff_s, MAX_FAILURE_BACKOFF_S)
+            worker.failed_until = self._clock.now + worker.failure_backoff_s
 
     def handle_tick(self) -> None:
         self._margin_s = self._fixed_margin_s or self._compute_margin()
@@ -148,25 +158,34 @@ class FailureDetector:
         return DOWN_TIMEOUT_S if is_sending_inventory else worker.round_trip.base_s + self._margin_s
 
     def _judge_worker(self, worker: WorkerHealth) -> tuple[Health, str]:
+        if self._clock.now < worker.failed_until:
+            return Health.DOWN, "fails to run steps"
         health = judge_delay(worker.get_silence(self._clock.now), self._get_timeout(worker))
         if health < worker.device_evidence:
             return worker.device_evidence, "runs steps too slowly"
         return health, "answers late" if health == Health.SUSPECT else "does not answer"
 
     def _judge_device(self, worker: WorkerHealth, report: Report) -> None:
-        def get_expected_s(row_count: int) -> float:
-            return worker.step_time.duration_s * worker.step_time.get_size_ratio(row_count)
+        # Judged only by its own history, a device that stays slow would become the norm.
+        copies = [other.step_time for other in self.workers.values() if other.shard == worker.shard]
+        fastest = min(copies, key=lambda estimate: (not estimate.has_samples, estimate.duration_s))
 
         def is_slow(duration_us: int, row_count: int) -> bool:
-            expected_s = get_expected_s(row_count)
+            expected_s = min(
+                worker.step_time.predict_duration(row_count),
+                MAX_COPY_RATIO * fastest.predict_duration(row_count),
+            )
             limit_s = max(SLOW_DEVICE_FACTOR * expected_s, expected_s + self._margin_s)
             return duration_us / 1e6 > limit_s
 
         has_slow_step = is_slow(report.running_us, report.running_row_count)
         for step in report.finished_steps:
             has_slow_step |= is_slow(step.duration_us, step.row_count)
+            worker.failure_backoff_s = 0.0
             worker.step_time.add_sample(step.duration_us / 1e6, step.row_count)
-        hung_after_s = HUNG_DEVICE_FACTOR * get_expected_s(report.running_row_count)
+        hung_after_s = HUNG_DEVICE_FACTOR * worker.step_time.predict_duration(
+            report.running_row_count
+        )
         hang_evidence = judge_delay(report.running_us / 1e6 - hung_after_s, self._margin_s)
         worker.device_evidence = max(
             hang_evidence, Health.SUSPECT if has_slow_step else Health.HEALTHY

@@ -89,7 +89,7 @@ class ReplicaGroup:
     def connect_replica(self, worker_id: int, name: str, slot: Slot) -> None:
         self.replicas[worker_id] = Replica(name, slot)
         self._inventory.reset_worker(worker_id)
-        self.detector.add_worker(worker_id)
+        self.detector.add_worker(worker_id, slot.shard)
 
     def enable_replica(self, worker_id: int) -> None:
         self.replicas[worker_id].has_weights = True
@@ -138,7 +138,12 @@ class ReplicaGroup:
 
     def handle_rejection(self, worker_id: int, rejection: StepRejected) -> None:
         if self._is_outstanding(worker_id, rejection):
-            logger.debug("%s rejected a step: %s", self.replicas[worker_id].name, rejection.reason)
+            if not rejection.block_states:  # Not a wrong hint, so a retry would fail too.
+                logger.warning(
+                    "%s failed a step: %s", self.replicas[worker_id].name, rejection.reason
+                )
+                self.detector.record_device_failure(worker_id)
+                self._update_health()
             self.counters["rejected_steps"] += 1
             self._apply_states(worker_id, rejection.block_states)
             self.scheduler.abandon_steps([rejection.step_id])
@@ -199,7 +204,7 @@ class ReplicaGroup:
         elif outcome is Outcome.DISPUTED:
             logger.warning("the routes of a session disagree; recomputing its KV")
             self.counters["disputed_tokens"] += 1
-            self.blocks.invalidate_sequence(sequence)
+            self.blocks.invalidate_blocks(sequence.blocks)
             self._broadcast_message(Scrub())
         return outcome
 

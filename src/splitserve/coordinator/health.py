@@ -60,15 +60,22 @@ class DurationEstimate:
     duration_s: float = 1.0
     row_count: float = math.inf
 
+    @property
+    def has_samples(self) -> bool:
+        return self.row_count < math.inf
+
     def get_size_ratio(self, row_count: float) -> float:
         return max(1.0, row_count / self.row_count)
 
+    def predict_duration(self, row_count: float) -> float:
+        return self.duration_s * self.get_size_ratio(row_count)
+
     def add_sample(self, duration_s: float, row_count: int) -> None:
-        if self.row_count == math.inf:
+        if not self.has_samples:
             self.duration_s, self.row_count = duration_s, row_count
             return
         # Clipped, so that a fault does not become the expectation.
-        limit_s = 2 * self.duration_s * self.get_size_ratio(row_count) + 0.001
+        limit_s = 2 * self.predict_duration(row_count) + 0.001
         self.duration_s += (min(duration_s, limit_s) - self.duration_s) / 8
         self.row_count += (row_count - self.row_count) / 8
 
@@ -88,6 +95,7 @@ class RoundTripEstimate:
 
 @dataclass(slots=True)
 class WorkerHealth:
+    shard: int
     verdict: Verdict = field(default_factory=Verdict)
     round_trip: RoundTripEstimate = field(default_factory=RoundTripEstimate)
     step_time: DurationEstimate = field(default_factory=DurationEstimate)
@@ -95,6 +103,8 @@ class WorkerHealth:
     open_polls: dict[int, float] = field(default_factory=dict)  # Send times by id, oldest first.
     polled_at: float = -math.inf
     change_count: int = 0
+    failure_backoff_s: float = 0.0  # Doubles while the device fails every step that it is given.
+    failed_until: float = -math.inf
 
     def get_silence(self, now: float) -> float:
         """Return the age of the oldest unanswered poll, in seconds."""

@@ -115,8 +115,8 @@ class Effects(Protocol):
     def connect_worker(self, worker_id: int, address: str) -> None:
         """Keep a connection to the worker, closing the present one without an event."""
 
-    def release_worker(self, worker_id: int) -> None:
-        """Erase the worker's KV if it is reachable, and stop connecting to it."""
+    def release_worker(self, worker_id: int, *, erase: bool) -> None:
+        """Stop connecting to the worker. With `erase`, first free its memory if it is reachable."""
 
     def provision_worker(self, worker_id: int, slot: Slot | None, peers: tuple[int, ...]) -> None:
         """Load a slot's shard, raising `KvPoolReady` and then `WeightsReady`.

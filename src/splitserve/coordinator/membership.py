@@ -26,6 +26,7 @@ from splitserve.coordinator.settings import Settings
 from splitserve.errors import UserError
 from splitserve.rpc.address import format_address, parse_address
 from splitserve.rpc.session_messages import ChangeWorker
+from splitserve.rpc.tls import require_credentials
 from splitserve.rpc.worker_messages import Configure, Member
 from splitserve.tokenlog.entries import EpochAdvanced
 
@@ -48,6 +49,7 @@ class Worker:
     memory_limit: int = 0
     disconnection: WorkerDisconnected | None = None  # None while connected.
     defect: str | None = None  # Why this incarnation is never admitted again.
+    was_refused: bool = False  # Since it last finished loading, so a new attempt proves nothing.
     is_provisioning: bool = False  # Provisioning for its present role has begun.
     graph: str | None = None  # Set once it has its KV pool.
     configuration: Configure | None = None
@@ -83,6 +85,7 @@ class Membership:
         self._proposed_epoch = term
         self._groups = groups
         self._eviction_timeout_s = settings.eviction_timeout_s
+        self._has_credentials = settings.has_credentials
         self._streams_kv = settings.replication.streams_kv
         self._commits = commits
         self._clock = clock
@@ -97,6 +100,11 @@ class Membership:
 
     def handle_connection(self, event: WorkerConnected) -> None:
         worker, now = self.workers[event.worker_id], self._clock.now
+        twins = [w for w in self.workers.values() if w.incarnation == event.incarnation]
+        if twins and worker not in twins and not worker.record.is_member:
+            logger.warning("%s is the same process as %s", worker.record.name, twins[0].record.name)
+            self._remove_worker(worker, erase=False)
+            return
         has_restarted = worker.incarnation not in (0, event.incarnation)
         worker.incarnation, worker.memory_limit = event.incarnation, event.memory_limit
         if has_restarted:
@@ -117,6 +125,7 @@ class Membership:
             logger.warning("%s is %s: %s", worker.record.name, state, event.reason)
         if worker.graph and (slot := worker.member_slot):
             self._groups[slot.group].disconnect_replica(worker.worker_id)
+        worker.was_refused |= event.is_refused
         worker.disconnection, worker.is_provisioning, worker.graph = event, False, None
 
     def handle_defect(self, worker_id: int, defect: str) -> None:
@@ -133,6 +142,11 @@ class Membership:
             self._configure_group(slot.group)
             self._groups[slot.group].connect_replica(worker_id, worker.record.name, slot)
 
+    def handle_weights(self, worker_id: int) -> None:
+        if group := self.get_group(worker_id):
+            self.workers[worker_id].was_refused = False
+            group.enable_replica(worker_id)
+
     def get_group(self, worker_id: int) -> ReplicaGroup | None:
         """Return the group that the worker is connected to, or None if it is fenced."""
         worker = self.workers.get(worker_id)
@@ -147,6 +161,8 @@ class Membership:
     def change_worker(self, change: ChangeWorker) -> None:
         records = self.record.workers
         address = change.address and format_address(*parse_address(change.address))
+        if address and not self._has_credentials:
+            require_credentials(parse_address(address)[0], None)
         for other in self.workers.values():
             if other.record.address == address and other.record.name != change.name:
                 raise UserError(f"address {address} belongs to {other.record.name}")
@@ -170,7 +186,7 @@ class Membership:
             if slot := worker.member_slot:
                 self._review_member(worker, slot)
             elif worker.record.mode == "removing":
-                self._remove_worker(worker)
+                self._remove_worker(worker, erase=True)
         filled = {w.member_slot for w in self.workers.values() if w.record.mode == "active"}
         for slot in self._slots:
             if slot not in filled and (candidate := self._find_candidate(slot)):
@@ -190,11 +206,11 @@ class Membership:
         worker.disconnection = WorkerDisconnected(worker.worker_id, reason)
         self._effects.connect_worker(worker.worker_id, worker.record.address)
 
-    def _remove_worker(self, worker: Worker) -> None:
+    def _remove_worker(self, worker: Worker, *, erase: bool) -> None:
         logger.info("%s is removed", worker.record.name)
         worker.record.mode, worker.record.slot = "removed", None
         del self.workers[worker.worker_id]
-        self._effects.release_worker(worker.worker_id)
+        self._effects.release_worker(worker.worker_id, erase=erase)
         self._propose_epoch()
 
     def _provision_worker(self, worker: Worker) -> None:
@@ -206,7 +222,7 @@ class Membership:
     def _review_member(self, worker: Worker, slot: Slot) -> None:
         group, worker_id = self._groups[slot.group], worker.worker_id
         is_down = group.detector.get_health(worker_id) == Health.DOWN
-        if not is_down or worker.join_epoch > self.epoch:
+        if not (is_down or worker.was_refused) or worker.join_epoch > self.epoch:
             worker.alive_at = self._clock.now
         if worker_id in group.replicas:
             group.set_draining(worker_id, worker.record.mode != "active")
@@ -214,7 +230,7 @@ class Membership:
         if worker.record.mode != "active" and self._can_drain(worker, slot):
             logger.info("%s is drained", worker.record.name)
             self._fence_worker(worker, slot)
-        elif down_s > self._eviction_timeout_s:
+        elif is_down and down_s > self._eviction_timeout_s:
             is_given_up = down_s > LAST_COPY_TIMEOUTS * self._eviction_timeout_s
             if group.replicas.is_redundant(worker_id, slot.shard) or (
                 is_given_up and self._find_candidate(slot)

@@ -14,6 +14,7 @@ from splitserve.coordinator.sequence import Sequence
 MAX_DECODE_ROWS = 8  # Up to this many rows, as after a failover, are never split or deferred.
 TOKEN_BUDGET = 32  # Rows per step while sequences decode.
 IDLE_TOKEN_BUDGET = 64
+MAX_STEP_ROWS = 256  # Keeps a wide model's activations within a frame.
 MIN_PREFILL_ROWS = 4
 # Short prompts go first, but a prompt is overtaken for no longer than this per token.
 PREFILL_AGING_S = 0.002
@@ -90,8 +91,11 @@ class Pipeline:
     def take_batch(self, token_budget: int) -> list[Chunk]:
         """Keep batches even: steps cannot overtake, so all move at the pace of the largest."""
         batch_size = math.ceil(self.decode_count / self.max_step_count)
-        chunks = []
+        chunks, row_count = [], 0
         for cursor in list(islice(self._decode_queue, batch_size)):
+            row_count += cursor.pending_count
+            if row_count > MAX_STEP_ROWS:
+                break
             del self._decode_queue[cursor]
             chunks.append(_take_chunk(cursor, cursor.pending_count))
         if not self._prefill_queue:

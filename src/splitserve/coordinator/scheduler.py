@@ -177,7 +177,9 @@ class Scheduler:
             self._counters["recomputed_tokens"] += max(previous.scheduled_count - start, 0)
         cursor.first_position = cursor.scheduled_count = start
         cursor.is_prefilling = cursor.pending_count > MAX_DECODE_ROWS
-        cursor.priority = now + cursor.pending_count * PREFILL_AGING_S
+        # An answer that needs only a short repair must not wait behind a backlog of prompts.
+        is_repair = sequence.position and cursor.pending_count <= 2 * self._inventory.block_size
+        cursor.priority = (0 if is_repair else now) + cursor.pending_count * PREFILL_AGING_S
         if route not in self._pipelines:
             self._pipelines[route] = Pipeline(route)
         self._pipelines[route].add_cursor(cursor)

@@ -29,6 +29,7 @@ class Settings:
     eviction_timeout_s: float = 15.0
     max_running: int = 256  # Sequences per group.
     max_queued: int = 256  # Sequences per tenant.
+    has_credentials: bool = False  # Without them, only loopback workers may be added.
     replication: Replication = Replication.STREAM
     # A fixed margin for late replies makes detection times predictable. It is off because a value
     # that suits a quiet host reroutes needlessly on a noisy one. Set it on dedicated hardware whose

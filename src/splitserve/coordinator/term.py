@@ -104,8 +104,12 @@ class Term:
             previous.close()
         self._workers[worker_id] = WorkerClient(worker_id, address, self._context)
 
-    def release_worker(self, worker_id: int) -> None:
-        self._workers.pop(worker_id).release_worker()
+    def release_worker(self, worker_id: int, *, erase: bool) -> None:
+        client = self._workers.pop(worker_id)
+        if erase:
+            client.release_worker()
+        else:
+            client.close()
 
     def provision_worker(
         self, worker_id: int, slot: events.Slot | None, peers: tuple[int, ...]

@@ -20,6 +20,13 @@ class ModelLimits(NamedTuple):
 def find_request_error(request: SessionRequest, limits: ModelLimits) -> str | None:
     if not request.prompt or not _are_token_ids(request.prompt, limits):
         return f"prompt must be a non-empty list of token ids below {limits.vocab_size}"
+    sampling = request.sampling
+    if not (
+        0 <= sampling.temperature < 1e30
+        and 0 <= sampling.top_p <= 1
+        and 0 <= sampling.top_k < 2**32
+    ):
+        return "temperature, top_p or top_k is out of range"
     prompt_length = len(request.prompt) // 4
     if not 0 < request.max_tokens <= limits.context_length - prompt_length:
         return (

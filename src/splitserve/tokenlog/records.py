@@ -123,7 +123,7 @@ def decode_record(key: bytes, value: bytes, record_type: type[RecordT]) -> Recor
             problem = "has a wrong checksum"
         else:
             return msgspec.msgpack.decode(body, type=record_type)
-    except (struct.error, msgspec.DecodeError, UnicodeDecodeError):
+    except (struct.error, msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         problem = f"is not a valid {record_type.__name__}"
     raise DamagedRecordError(f"token log record {key.decode(errors='replace')} {problem}")
 
