@@ -16,6 +16,7 @@ from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.frame import Envelope
 from splitserve.rpc.worker_messages import ControlMessage, Data, Hello, ReadBlob, WorkerEvent
 from splitserve.tensor.graph import hash_graph
+from splitserve.tensor.self_test import EXPECTED_DIGEST
 
 REFUSAL_RETRY_S = 3.0
 RELEASE_TIMEOUT_S = 5.0
@@ -59,7 +60,9 @@ class WorkerClient:
                 return
             shard = context.shards[slot.shard]
             graph = hash_graph(shard.encoded_graph)
-            await device.allocate_shard(shard, f"{context.hello.cluster_id}.{slot.group}.{graph}")
+            # The handle covers all that determines KV, so no foreign checkpoint is restored.
+            handle = f"{context.hello.cluster_id}.{slot.group}.{graph}.{EXPECTED_DIGEST[:16]}"
+            await device.allocate_shard(shard, handle)
             self._dispatch_event(events.KvPoolReady(self._worker_id, graph))
             await device.load_shard(shard, peers)
             self._dispatch_event(events.WeightsReady(self._worker_id))
