@@ -60,7 +60,7 @@ class SimulatedCoordinator(Process):
             message = alter_message(message)
         elif self._connections.get(worker_id) is not connection:
             return
-        self.dispatch_event(events.WorkerMessage(worker_id, origin.incarnation, message))
+        self.dispatch_event(events.WorkerMessage(worker_id, *origin, message))
 
     def _open_connections(self):
         for worker_id, connection in list(self._connections.items()):

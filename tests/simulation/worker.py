@@ -92,13 +92,13 @@ class SimulatedWorker(Process):
         return peer.is_alive
 
     def submit_run(self, graph, batch, layer_count):
-        now, handle, shard = self.engine.now, self._pool_handle, self.shard
+        now, replica, shard = self.engine.now, self.core.replica, self.shard
         duration_s = (0.008 + 0.0002 * len(batch.positions)) * (10 if now < self.slow_until else 1)
         self.busy_until = max(now, self.busy_until) + duration_s
 
         def finish_run():
             # The server replaces a pool only when the device is idle.
-            is_same_pool = handle == self._pool_handle
+            is_same_pool = replica is self.core.replica
             device = self.device if is_same_pool else self.create_device()
             outputs = device.run_shard(shard, shard == self.world.shard_count - 1, batch)
             self.core.handle_run_result(RunResult(outputs, duration_s), self.engine.now)

@@ -158,7 +158,9 @@ class CoordinatorCore:
     def _handle_worker_message(self, event: events.WorkerMessage) -> None:
         worker_id, message = event.worker_id, event.message
         group = self.membership.get_group(worker_id)
-        if group is None or event.incarnation != self.membership.workers[worker_id].incarnation:
+        if group and isinstance(message, Report):
+            self.membership.repair_configuration(worker_id, message.configuration_version)
+        if group is None or not self.membership.is_current(event):
             self.counters["fenced_frames"] += 1
             return
         placement = self._placement
@@ -173,7 +175,6 @@ class CoordinatorCore:
             case StepRejected():
                 group.handle_rejection(worker_id, message)
             case Report():
-                self.membership.repair_configuration(worker_id, message.configuration_version)
                 group.handle_report(worker_id, message)
         while group.defects:
             self.membership.handle_defect(*group.defects.popitem())

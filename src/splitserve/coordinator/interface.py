@@ -51,6 +51,7 @@ class WeightsReady:
 class WorkerMessage:
     worker_id: int
     incarnation: int
+    epoch: int
     message: WorkerEvent
 
 

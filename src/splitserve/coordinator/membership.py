@@ -19,7 +19,13 @@ from splitserve.coordinator.cluster_state import (
 from splitserve.coordinator.commit_queue import CommitQueue
 from splitserve.coordinator.group import ReplicaGroup
 from splitserve.coordinator.health import Health
-from splitserve.coordinator.interface import Effects, Slot, WorkerConnected, WorkerDisconnected
+from splitserve.coordinator.interface import (
+    Effects,
+    Slot,
+    WorkerConnected,
+    WorkerDisconnected,
+    WorkerMessage,
+)
 from splitserve.coordinator.placement import list_slots
 from splitserve.coordinator.sequence import generate_ids
 from splitserve.coordinator.settings import Settings
@@ -153,6 +159,10 @@ class Membership:
         slot = worker.member_slot if worker and worker.graph else None
         return self._groups[slot.group] if slot else None
 
+    def is_current(self, event: WorkerMessage) -> bool:
+        worker = self.workers[event.worker_id]
+        return event.incarnation == worker.incarnation and event.epoch >= worker.join_epoch
+
     def repair_configuration(self, worker_id: int, reported_version: int) -> None:
         configuration = self.workers[worker_id].configuration
         if configuration and reported_version < configuration.version:
@@ -230,6 +240,9 @@ class Membership:
         if worker.record.mode != "active" and self._can_drain(worker, slot):
             logger.info("%s is drained", worker.record.name)
             self._fence_worker(worker, slot)
+        elif worker.record.mode == "active" and self._is_surplus(worker, slot):
+            logger.info("%s becomes a spare", worker.record.name)
+            self._fence_worker(worker, slot)
         elif is_down and down_s > self._eviction_timeout_s:
             is_given_up = down_s > LAST_COPY_TIMEOUTS * self._eviction_timeout_s
             if group.replicas.is_redundant(worker_id, slot.shard) or (
@@ -238,6 +251,17 @@ class Membership:
                 self._evict_worker(worker, slot, f"it was down for {down_s:.0f} s")
                 if worker.disconnection is None:
                     self._connect_worker(worker, "it was evicted")
+
+    def _is_surplus(self, worker: Worker, slot: Slot) -> bool:
+        """A slot has two active holders if a drain was cancelled after a spare had joined."""
+        replicas = self._groups[slot.group].replicas
+        return any(
+            replica.slot == slot
+            and other != worker.worker_id
+            and self.workers[other].record.mode == "active"
+            and replicas.is_protecting(other)
+            for other, replica in replicas.items()
+        )
 
     def _can_drain(self, worker: Worker, slot: Slot) -> bool:
         group = self._groups[slot.group]

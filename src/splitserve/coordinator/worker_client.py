@@ -98,7 +98,9 @@ class WorkerClient:
         if isinstance(message, WorkerEvent):
             try:
                 self._dispatch_event(
-                    events.WorkerMessage(self._worker_id, envelope.incarnation, message)
+                    events.WorkerMessage(
+                        self._worker_id, envelope.incarnation, envelope.epoch, message
+                    )
                 )
             except InvalidMessageError as error:
                 connection.close(f"it sent an invalid {type(message).__name__}: {error}")
