@@ -1,6 +1,6 @@
 """A size-limited disk cache of blobs, addressed by their BLAKE3 digest.
 
-Every load verifies the digest, so writes need no fsync: a torn file is only a cache miss.
+Every load verifies the digest, so a torn file is only a cache miss.
 """
 
 import contextlib
@@ -116,6 +116,8 @@ class BlobStore:
         try:
             with os.fdopen(descriptor, "wb") as file:
                 file.write(data)
+                file.flush()
+                os.fsync(descriptor)  # Otherwise a power loss costs another download.
             Path(name).replace(path)
         finally:
             Path(name).unlink(missing_ok=True)
