@@ -3,10 +3,13 @@
 import itertools
 from array import array
 
+from msgspec.structs import replace
+
 from splitserve.coordinator.interface import GatewayMessage
 from splitserve.coordinator.replication import Replication
 from splitserve.rpc.session_messages import (
     DeleteSession,
+    GetSession,
     OpenSession,
     Refused,
     SessionRequest,
@@ -15,6 +18,8 @@ from splitserve.rpc.session_messages import (
 )
 from splitserve.rpc.worker_messages import DropBlocks
 from splitserve.tensor.sampling import SamplingParams
+from splitserve.tokenlog.entries import SessionOpened
+from tests.simulation.coordinator import SimulatedCoordinator
 from tests.simulation.engine import Process
 from tests.simulation.model import VOCAB_SIZE
 from tests.simulation.world import World
@@ -127,3 +132,17 @@ def test_spare_replaces_a_worker_at_its_second_restart():
         world.wait_until_healthy()
         assert world.leader.core.membership.workers[0].record.is_member == is_member
     world.check_recovery()
+
+
+def test_resumed_session_without_blocks_of_its_own_reuses_the_adopted_prefix():
+    world = create_world(copy_count=1)
+    gateway = RecordingGateway(world)
+    gateway.open_session(0)
+    world.engine.run_for(2)
+    request = replace(world.log.find_session("0").request, session_id="1")
+    world.log.commit_entries(world.log.term, [SessionOpened(1, request, 0)])
+    world.leader.is_alive = False
+    world.leader = SimulatedCoordinator(world)
+    gateway.send_command(GetSession(1, "1", "tenant", subscribe=True))
+    world.wait_until(lambda: 1 in gateway.token_times, "the session has no token")
+    assert world.leader.core.get_status().counters["prefix_cache_hits"] == 99

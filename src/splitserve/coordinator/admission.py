@@ -24,13 +24,16 @@ class Admission:
         self._clock = clock
         self._counters = counters
         self._resumed_queue: dict[Sequence, None] = {}
+        self._label_queue: dict[Sequence, None] = {}  # Resumed, and waiting for `label_blocks`.
         self._tenant_queues: dict[str, dict[Sequence, None]] = {}
         self._tenant_loads: Counter[str] = Counter()
         self._labelled_groups: set[int] = set()
 
     @property
     def queued_count(self) -> int:
-        return len(self._resumed_queue) + sum(map(len, self._tenant_queues.values()))
+        return sum(
+            map(len, [self._resumed_queue, self._label_queue, *self._tenant_queues.values()])
+        )
 
     def is_queue_full(self, tenant: str) -> bool:
         return len(self._tenant_queues.get(tenant, ())) >= self._settings.max_queued
@@ -69,6 +72,7 @@ class Admission:
             group.remove_sequence(sequence)
             self._tenant_loads[sequence.tenant] -= 1
         self._resumed_queue.pop(sequence, None)
+        self._label_queue.pop(sequence, None)
         self._tenant_queues.get(sequence.tenant, {}).pop(sequence, None)
 
     def restart_sequences(self, sequences: Collection[Sequence]) -> None:
@@ -87,17 +91,25 @@ class Admission:
         for tag in set(tags) - {session.tag for session in sessions}:
             blocks.erase_tag(tag)
         self._labelled_groups.add(group_index)
+        self._resumed_queue |= self._label_queue
+        self._label_queue.clear()
         self.admit_sequences()
 
     def admit_sequences(self) -> None:
         """Start resumed sequences first, then those of the tenant with the fewest running."""
         if self._is_taking_over():
             return
+        # A sequence that started before its blocks were labelled would recompute its whole history.
+        is_unlabelled = any(
+            g.is_adopted and g.index not in self._labelled_groups for g in self._groups
+        )
         while self._resumed_queue:
-            if not self._start_sequence(next(iter(self._resumed_queue))):
+            sequence = next(iter(self._resumed_queue))
+            if is_unlabelled and not self._has_own_blocks(sequence):
+                self._label_queue[sequence] = self._resumed_queue.pop(sequence)
+            elif not self._start_sequence(sequence):
                 return
-        # A follow-up turn that ran before the labels arrived would recompute its whole history.
-        if any(g.is_adopted and g.index not in self._labelled_groups for g in self._groups):
+        if is_unlabelled:
             return
         while tenants := [tenant for tenant, queue in self._tenant_queues.items() if queue]:
             queue = self._tenant_queues[min(tenants, key=self._tenant_loads.__getitem__)]
@@ -114,6 +126,10 @@ class Admission:
     def _is_taking_over(self) -> bool:
         is_early = self._clock.now < TAKEOVER_GRACE_S
         return is_early and not all(group.is_adopted for group in self._groups)
+
+    def _has_own_blocks(self, sequence: Sequence) -> bool:
+        """If so, its own tokens label its whole chain."""
+        return any(group.blocks.has_tag(sequence.tag) for group in self._groups)
 
     def _start_sequence(self, sequence: Sequence) -> bool:
         offers: list[tuple[int, ReplicaGroup, PrefixMatch]] = []
