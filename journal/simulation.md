@@ -23,10 +23,16 @@ etcd are covered only by real-process tests.
 |---|---|---|
 | A wrong token: KV writes deferred behind a hung step landed in the worker's next pool, after it changed shard. Only the server's wait for an idle device prevented this in production | 2 of 3,000 seeds; none of the first 200 | A detached pool discards its deferred writes |
 | A deleted session's KV stayed on a worker after one lost `DropBlocks` | Within 25 seeds, under `replay` | The coordinator remembers the generations that each worker holds, and repeats the command. This replaced three special cases |
+| A result was accepted from a worker that had missed the new term's configuration | 2 or 3 of about 5,500 seeds | The coordinator checks each frame's epoch against the worker's join epoch |
+| Cancelling a drain after a spare had joined left one slot with two workers and another with none | 3 of about 5,500 seeds | The surplus copy becomes a spare |
+| A late rejection hid a block from the coordinator, so the block was never erased | 1 of 500 seeds, under `replay` | A rejection older than the last report changes no hint |
 | `verify` blamed nobody when the sequence moved to another group | 1 of 10 seeds | See replication-policies.md |
 
 The first guess for the wrong token was that queued steps ran on the new pool. That was possible too and
 is fixed, but both seeds still failed.
 
-A regression test pinned to those seeds stopped reaching the state after the next change to the
+Two more wrong tokens were the simulator's own: its device told pools apart by handle, and a new pool
+can have the same handle. It now compares the pool objects.
+
+A regression test pinned to the first two seeds stopped reaching the state after the next change to the
 scheduler. Two direct tests of the worker core replaced it.

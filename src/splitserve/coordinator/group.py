@@ -145,7 +145,9 @@ class ReplicaGroup:
                 self.detector.record_device_failure(worker_id)
                 self._update_health()
             self.counters["rejected_steps"] += 1
-            self._apply_states(worker_id, rejection.block_states)
+            # Reports list only changes, so none would correct a state that a late rejection set.
+            if rejection.change_count >= self.detector.workers[worker_id].change_count:
+                self._apply_states(worker_id, rejection.block_states)
             self.scheduler.abandon_steps([rejection.step_id])
             self._request_reroute(REROUTE_DELAY_S)
 

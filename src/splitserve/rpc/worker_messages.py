@@ -203,6 +203,7 @@ class StepRejected(Message):
     epoch: int  # Of the step.
     reason: str
     block_states: bytes  # BLOCK_STATE of every block that failed the check.
+    change_count: int = 0  # As in `Report`, at the time of `block_states`.
 
 
 class BlockCopy(Record, frozen=True):

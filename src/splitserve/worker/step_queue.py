@@ -118,7 +118,9 @@ class StepQueue:
         except StepRejectedError as error:
             if self._submitted:
                 return False
-            self._reject_step(step, str(error), error.block_states)
+            self._reject_step(
+                step, str(error), error.block_states, replica.cache.table.change_count
+            )
             return True
         if not replica.cache.can_pin(plan):
             return False
@@ -141,8 +143,10 @@ class StepQueue:
             forwarded = replace(step, inputs=outputs, trace=trace)
             self._effects.send_to_peer(step.route[next_hop], forwarded)
 
-    def _reject_step(self, step: Step, reason: str, block_states: bytes = b"") -> None:
-        rejection = StepRejected(step.step_id, step.epoch, reason, block_states)
+    def _reject_step(
+        self, step: Step, reason: str, block_states: bytes = b"", change_count: int = 0
+    ) -> None:
+        rejection = StepRejected(step.step_id, step.epoch, reason, block_states, change_count)
         self._effects.send_to_coordinator(rejection)
 
 
