@@ -5,7 +5,8 @@ unsynced writes. This check used 20 separate virtual machines, and a recorder an
 no code with `splitserve bench` and use only HTTP and `splitserve reference`.
 
 **No token was wrong or lost. The rate and the 200 ms stall goal were missed, restoration was slow,
-and a coordinator takeover sometimes stalled streams for more than 2 s.**
+and a coordinator takeover sometimes stalled streams for more than 2 s.** A
+[second check](#second-check-commit-2dbb0d8) covers a later commit.
 
 ## Set-up
 
@@ -102,3 +103,68 @@ restoration after the worker's power loss.
    the last stream resumed.
 4. **A log node with an empty directory suggested `--trust-directory`** while the only node with data
    was stopped.
+
+## Second check (commit 2dbb0d8)
+
+The set-up, recorder and checks were the same, on 20 new virtual machines. This time every fault hit
+one 27-minute run with 200 unshared contexts of 7,000 to 8,192 tokens, and each began in the state
+`healthy`. Nothing was rerun. The machines differ between the checks, so small differences mean little.
+
+**No token was wrong or lost. Restoration is much faster and no link was falsely suspected. The rate
+is still below its target: 16.2 tokens/s in one healthy interval and 14.3 in another.**
+
+| Promise | Result |
+|---|---|
+| P1 | Held. All 2,334,662 tokens of 6,402 sessions, and their text, equal the reference. The comparison detected a token altered as a control |
+| P2 | Held. None of 200 stored positions read before a resume was below the tokens received. All 5,309 streamed sessions replayed identically |
+| P3 | Held: at most 217 ms. The goal of 200 ms was met in 5 of 8 cases; one interval without a fault had a gap of 207 ms |
+| P4 | No violation, on the same indirect evidence |
+| P5 | Held. Without a shard, streams paused after 1 s; without a quorum, after 2 s. Without a quorum or a coordinator, refusals began after 5 to 6 s |
+| Takeover within 2 s | Held in three full partitions. Missed if only the workers were unreachable |
+| Log leader fault within 1.5 s | Held: 0.62 to 1.09 s in five faults |
+| Streams and access | Held. A chunk arrived at least every 1.09 s, and only the gateways' power loss broke connections. Keys were isolated. 218 deleted sessions stayed deleted, and a cancelled one stayed cancelled |
+
+| Fault | Stall | Recovery |
+|---|---|---|
+| Worker frozen for 5 s, twice | 194, 217 ms | Healthy 3, 2 s after the fault's end |
+| Worker partitioned for 6 s, twice | 201, 215 ms | 4, 3 s |
+| Worker drained and added again | 196 ms | 2 s |
+| Worker killed, and restarted after 5 s | 176 ms | 19 s from its restart |
+| Worker power loss | 186 ms | 36 s from its restart |
+| Worker machine replaced | 196 ms | 205 s from its start: kernels 14 s, then weights (101 s) and KV (191 s) together |
+| Active coordinator partitioned, three times | 1.81, 1.73, 1.64 s | Standby elected 0.8, 0.9, 0.8 s after the injection began |
+| Active coordinator cut from the workers | 5.27 s | Standby elected after 4.0 s; two requests got 503 |
+| Both coordinators lost power for 10 s | 13.2 s | All streaming 3 s after the restart |
+| Log leader: two-way, outbound, inbound | 0.77, 0.74, 1.09 s | About 1 s |
+| Log leader: power loss, machine replaced | 0.62, 0.75 s | A voter 2 s after its start |
+| No quorum: two log nodes partitioned for 13 s | 13.9 s | Healthy 2 s after the repair |
+| No quorum: two log nodes lost power | 21.4 s | Stayed paused with one restarted; resumed 3 s after the second |
+| Both copies of a shard lost power for 10 s | 48.8 s | Serving 30 s after the restart |
+| Both copies of a shard lost their directories | 361 s | Serving 60 s after the restart. Clients started no new turn during the rebuild |
+| All 19 servers lost power | 150 s | Serving 37 s after the restart; three quarters streaming 10 s later |
+
+Not repeated: one-way worker partitions, `--trust-directory` and `--force-new-cluster`.
+
+### Link suspicions and TCP
+
+No link was suspected, even while a worker was absent or loading for three minutes. Each worker's TCP
+counters were sampled every 0.1 s. In the first 21 minutes, which contain every injection,
+retransmission timeouts on established connections occurred only during injected faults. Each worker
+also sent tail loss probes in 38 to 91 of the samples. The first check has no such counters, so the
+cause of its suspicions remains unproven. Healthy workers were still suspected briefly, mostly the
+same one.
+
+### Defects observed at this commit
+
+1. **Cached weights were not synced.** Power losses 7 to 10 minutes after the download left two to
+   seven damaged blobs on a worker. They were detected, but fetching them took most of the 30 and 37 s
+   above. Commit b5de19d addresses this; it was not checked on these machines.
+2. **After the full power loss, about 50 sessions recomputed their whole context,** although every
+   checkpointed block was read. By the code, a session without a full block of its own was admitted
+   before the adopted blocks were labelled. Commit ae4c43f addresses this; it was not checked here either.
+3. **A coordinator that is cut from the workers only** refuses sessions with `shard 0 has no live copy`
+   until the standby takes over.
+4. **Status still misleads.** It was `healthy` for 293 s while sessions waited for their KV. At the
+   first start it reports `no coordinator is active` while the coordinator waits for workers.
+5. **Rejected requests make a disconnected session generate.** It advanced by about ten tokens after
+   a resume beyond its position and a reused `Idempotency-Key`, which both got 400.
