@@ -6,7 +6,7 @@ no code with `splitserve bench` and use only HTTP and `splitserve reference`.
 
 **No token was wrong or lost. The rate and the 200 ms stall goal were missed, restoration was slow,
 and a coordinator takeover sometimes stalled streams for more than 2 s.** A
-[second check](#second-check-commit-2dbb0d8) covers a later commit.
+[second](#second-check-commit-2dbb0d8) and a [third check](#third-check-commit-5af46fe) cover later commits.
 
 ## Set-up
 
@@ -168,3 +168,43 @@ same one.
    first start it reports `no coordinator is active` while the coordinator waits for workers.
 5. **Rejected requests make a disconnected session generate.** It advanced by about ten tokens after
    a resume beyond its position and a reused `Idempotency-Key`, which both got 400.
+
+## Third check (commit 5af46fe)
+
+This commit contains the fixes b5de19d, ae4c43f and 62e531b. The set-up, recorder and checks were the
+same, on 20 new virtual machines. Five faults hit one run with 200 unshared long contexts, in the four
+minutes after prefill. Each began in the state `healthy`, and nothing was rerun.
+
+**No token was wrong or lost, and the stall after a full power loss fell from 150 s to 27.5 s. The
+rate is still below its target: 17.5 and 16.6 tokens/s in two healthy intervals.**
+
+| Promise | Result |
+|---|---|
+| P1 | Held. All 765,877 tokens of 2,339 sessions, and their text, equal the reference. The comparison detected a token altered as a control |
+| P2 | Held. None of 200 stored positions read before a resume was below the tokens received. All 1,889 streamed sessions replayed identically |
+| P3 | Held: at most 207 ms. The goal of 200 ms was met in 2 of 3 cases |
+| P4 | No violation, on the same indirect evidence |
+| P5 | Held, but exercised only by the full power loss: 200 streams paused at the correct position, and one request got 503 `redundancy_exhausted` with `Retry-After` |
+| Takeover within 2 s | Held narrowly: the stall was 1.93 s, and a follow-up turn's first token took 1.99 s |
+| Streams and access | Held. A chunk arrived at least every 1.03 s, and only the full power loss broke connections. Keys were isolated. 90 deleted sessions stayed deleted, and a cancelled one stayed cancelled |
+
+| Fault | Stall | Recovery |
+|---|---|---|
+| Worker frozen for 5 s | 185 ms | Healthy 2 s after the fault's end |
+| Worker partitioned for 6 s | 156 ms | 3 s |
+| Worker power loss | 207 ms | 21 s from its restart (second check: 36 s) |
+| Active coordinator partitioned for 6 s | 1.93 s | Standby elected 0.9 s after the injection began |
+| All 19 servers lost power for 10 to 12 s | 27.5 s | Serving 8 s after the restart; all 200 streaming after 16 s |
+
+- **No blob was damaged** in the 13 worker power losses, 5 to 7 minutes after the download.
+- **There is no sign that a session recomputed its whole context.** In the 36 s after the full restart,
+  27,281 tokens missed the prefix cache (second check: 392,000). Checkpoints hold only full blocks, and
+  a rough estimate from the record attributes about 31,000 tokens to partial blocks and new turns.
+  The metric is a total, so this is an inference.
+- Two defects of the second check remain. The state was `healthy` 4.5 s before the last stream
+  resumed, and a disconnected session advanced from position 25 to 42 with only rejected requests.
+
+The other faults were not repeated, including a coordinator that is cut from the workers only.
+
+On three more machines, `python -m tests.simulation.scenarios FIRST COUNT stream` passed all seeds from
+0 to 9,999, with 8,559,283 tokens in 116,998 simulated seconds.
