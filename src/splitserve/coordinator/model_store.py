@@ -3,17 +3,22 @@
 import asyncio
 from collections import Counter
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 from splitserve.coordinator.placement import BLOCK_SIZE, Placement, ShardSize
 from splitserve.model.loader import Model
 from splitserve.model.shard import Blob, Shard
 
+# The C allocator keeps about one freed blob per thread that has read one.
+READER_THREAD_COUNT = 4
+
 
 class ModelStore:
     def __init__(self, model: Model) -> None:
         self.model = model
         self.sent_bytes = 0
+        self._readers = ThreadPoolExecutor(READER_THREAD_COUNT)
         self._offers: dict[str, Blob] = {}
         self._offer_counts: Counter[str] = Counter()
         self._reads: dict[str, asyncio.Future[bytes]] = {}
@@ -46,7 +51,9 @@ class ModelStore:
             raise FileNotFoundError(f"blob {digest} is not being loaded")
         if digest not in self._reads:
             loop = asyncio.get_running_loop()
-            self._reads[digest] = loop.run_in_executor(None, self._offers[digest].read_data)
+            self._reads[digest] = loop.run_in_executor(
+                self._readers, self._offers[digest].read_data
+            )
         data = (await asyncio.shield(self._reads[digest]))[offset : offset + size]
         self.sent_bytes += len(data)
         return data
