@@ -38,3 +38,11 @@ A run lasts about 430 s, or 13,800 vCPU-seconds. **The baseline passed the main 
 run of four whose host was uncontended.** Contention fell during the series, which favours the second
 commit of each pair, so only the last pair is comparable. It shows no gain in the median, 10% with a
 worker down, and 12% more CPU time per token.
+
+The steady workload, alternating with commit 2dbb0d8 on an uncontended host of family 25. The later
+changes neither gain nor lose while every worker is healthy:
+
+| Commit | Median tokens/s, three runs | Worst stall, ms |
+|---|---|---|
+| baseline | 22.24, 22.44, 22.38 | 83, 81, 83 |
+| 2dbb0d8 | 22.46, 22.49, 22.47 | 87, 80, 77 |
