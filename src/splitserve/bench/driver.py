@@ -14,7 +14,7 @@ from splitserve.bench.history import HistoryWriter, RunEnd, RunStart
 from splitserve.bench.monitor import Monitor
 from splitserve.bench.target import Target
 from splitserve.bench.workload import TurnPlan, TurnPlanner, Workload
-from splitserve.errors import UserError
+from splitserve.errors import UserError, get_first_error
 
 logger = logging.getLogger(__name__)
 
@@ -68,10 +68,7 @@ async def run_workload(
             await _run_load(clients, target, settings, monitor, history)
             monitor_task.cancel()
     except* UserError as group:
-        error: BaseException = group
-        while isinstance(error, BaseExceptionGroup):
-            error = error.exceptions[0]
-        raise error from None
+        raise get_first_error(group) from None
 
 
 async def _preload_contexts(clients: dict[Client, Iterator[TurnPlan]]) -> None:

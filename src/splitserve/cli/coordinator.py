@@ -15,9 +15,8 @@ from splitserve.cli.options import (
     run_node,
 )
 from splitserve.coordinator.replication import Replication
+from splitserve.coordinator.settings import DEFAULT_CONTEXT_LENGTH
 from splitserve.errors import UserError
-
-DEFAULT_CONTEXT_LENGTH = 8192
 
 REPLICATION_OPTION = typer.Option(help="How a shard's copies are kept ready to take over.")
 FixedDeadlineOption = Annotated[

@@ -5,12 +5,12 @@ from pathlib import Path
 import msgspec
 
 from splitserve.cluster.profiles import PROFILES, derive_profile
+from splitserve.coordinator.settings import DEFAULT_CONTEXT_LENGTH
 from splitserve.errors import UserError
 from splitserve.model.loader import load_model
 
 _DEFAULT_SHARD_COUNT = 6
 _DEFAULT_PORT = 8080
-_DEFAULT_CONTEXT_LENGTH = 8192
 _SECRET_OPTIONS = ("api_key", "admin_key")
 _ADJUSTABLE_OPTIONS = (
     "retention",
@@ -83,7 +83,7 @@ def resolve_settings(options: ClusterOptions) -> ClusterSettings:
     worker_count = groups * (replicas + 1) * shards + spares
     context_length = options.ctx_size
     if not profile_name:
-        context_length = context_length or min(model.config.context_length, _DEFAULT_CONTEXT_LENGTH)
+        context_length = context_length or min(model.config.context_length, DEFAULT_CONTEXT_LENGTH)
         profile = derive_profile(spec, model, shards, worker_count, context_length)
     return ClusterSettings(
         profile=profile_name,

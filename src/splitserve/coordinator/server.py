@@ -9,7 +9,7 @@ from splitserve.coordinator.interface import Event
 from splitserve.coordinator.model_store import ModelStore
 from splitserve.coordinator.preemption import PreemptionMonitor
 from splitserve.coordinator.term import Term
-from splitserve.errors import UserError
+from splitserve.errors import UserError, get_first_error
 from splitserve.model.loader import Model
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.session_messages import Announcement, ClusterStatus, FromGateway
@@ -51,7 +51,7 @@ class CoordinatorServer:
                 while True:
                     await self._serve_term(etcd)
         except* UserError as errors:
-            raise _get_first_error(errors) from None
+            raise get_first_error(errors) from None
         finally:
             listener.close()
 
@@ -108,7 +108,3 @@ class CoordinatorServer:
             problem = f"{healthy_count} of the log's {member_count} members are healthy"
             self._log_problem = problem if healthy_count < member_count else None
             await asyncio.sleep(LOG_CHECK_INTERVAL_S)
-
-
-def _get_first_error(error: Exception) -> Exception:
-    return _get_first_error(error.exceptions[0]) if isinstance(error, ExceptionGroup) else error

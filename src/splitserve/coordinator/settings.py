@@ -6,6 +6,8 @@ import msgspec
 
 from splitserve.coordinator.replication import Replication
 
+DEFAULT_CONTEXT_LENGTH = 8192
+
 
 class Topology(msgspec.Struct, frozen=True):
     """The inputs of placement. Changing one makes the next coordinator place the model again."""

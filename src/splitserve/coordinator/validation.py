@@ -5,7 +5,13 @@ from typing import NamedTuple
 import numpy as np
 
 from splitserve.rpc.session_messages import SessionRequest
-from splitserve.rpc.worker_messages import BLOCK_STATE, Report, StepResult, WorkerEvent
+from splitserve.rpc.worker_messages import (
+    BLOCK_STATE,
+    TRACE_DIGEST_SIZE,
+    Report,
+    StepResult,
+    WorkerEvent,
+)
 
 
 class InvalidMessageError(Exception):
@@ -42,7 +48,7 @@ def validate_worker_event(
     if isinstance(message, StepResult):
         if not _are_token_ids(message.outputs, limits):
             raise InvalidMessageError(f"outputs are not token ids below {limits.vocab_size}")
-        if len(message.trace or b"") % 8:
+        if len(message.trace or b"") % TRACE_DIGEST_SIZE:
             raise InvalidMessageError("trace is truncated")
         return
     if len(message.block_states) % BLOCK_STATE.itemsize:

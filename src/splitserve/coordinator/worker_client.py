@@ -9,7 +9,7 @@ from splitserve.coordinator import interface as events
 from splitserve.coordinator.model_store import ModelStore
 from splitserve.coordinator.remote_device import RemoteDevice
 from splitserve.coordinator.validation import InvalidMessageError
-from splitserve.errors import UserError
+from splitserve.errors import UserError, get_first_error
 from splitserve.model.shard import Shard
 from splitserve.rpc.connection import Connection, RemoteError
 from splitserve.rpc.endpoint import Endpoint
@@ -127,7 +127,7 @@ class WorkerClient:
             except* ConnectionError:
                 pass  # `_report_failure` follows.
             except* (RemoteError, UserError) as errors:
-                reason = str(errors.exceptions[0])
+                reason = str(get_first_error(errors))
                 self._is_refused = True
                 self._dispatch_event(
                     events.WorkerDisconnected(self._worker_id, reason, is_refused=True)

@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import NoReturn, Protocol, TypeVar
 
+from splitserve.errors import get_first_error
 from splitserve.tokenlog.catalog import Catalog
 from splitserve.tokenlog.election import Leadership
 from splitserve.tokenlog.entries import EpochAdvanced, LogEntry, StoredSession
@@ -86,7 +87,7 @@ class TokenLog:
                 while True:
                     await self._commit_batch()
         except ExceptionGroup as errors:
-            raise errors.exceptions[0] from None
+            raise get_first_error(errors) from None
 
     async def load_sessions(self, session_ids: Sequence[str]) -> dict[str, StoredSession]:
         """Return the committed state of each intact session. Requires `run` to be running."""
