@@ -7,7 +7,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 from splitserve.tensor import graph as ops
 from splitserve.tensor.device import KvLayout
 from splitserve.tensor.graph import compute_rope_frequencies
-from splitserve.tensor.layout import WeightType
+from splitserve.tensor.layout import STORAGE_DTYPES, WeightType
 from tests.tensor.helpers import (
     create_batch,
     create_device,
@@ -29,7 +29,7 @@ def draw_normal():
     return lambda *shape: generator.standard_normal(shape, np.float32).astype(np.float64)
 
 
-@pytest.mark.parametrize("weight_type", WeightType)
+@pytest.mark.parametrize("weight_type", STORAGE_DTYPES)
 def test_embedding_selects_rows(device, draw_normal, weight_type):
     weight, table = upload_weight(device, draw_normal(37, 21), weight_type)
     token_ids = [0, 36, 15, 16, 15]
@@ -42,7 +42,7 @@ def test_every_float16_weight_decodes_exactly(device):
     assert run_ops(device, [ops.Embedding(weight)], [0]).tobytes() == table.astype("f4").tobytes()
 
 
-@pytest.mark.parametrize("weight_type", WeightType)
+@pytest.mark.parametrize("weight_type", STORAGE_DTYPES)
 @pytest.mark.parametrize("width", [1, 16, 45])
 def test_rms_norm(device, draw_normal, weight_type, width):
     weight, gains = upload_weight(device, draw_normal(width), weight_type)
@@ -52,7 +52,7 @@ def test_rms_norm(device, draw_normal, weight_type, width):
     assert_allclose(actual, expected, rtol=1e-6)
 
 
-@pytest.mark.parametrize("weight_type", WeightType)
+@pytest.mark.parametrize("weight_type", STORAGE_DTYPES)
 @pytest.mark.parametrize("shape", [(1, 1), (4, 160), (160, 8), (83, 37), (333, 257)])
 @pytest.mark.parametrize("has_bias", [False, True])
 def test_matmul(device, draw_normal, weight_type, shape, has_bias):
