@@ -4,6 +4,7 @@ It shares the graph and the kernels with the cluster, but no scheduler, RPC, log
 """
 
 import sys
+from array import array
 from collections.abc import Iterator
 from typing import Any, TypedDict
 
@@ -50,12 +51,7 @@ class Reference:
 
     def complete_request(self, body: dict[str, Any]) -> Completion:
         """Answer a completion body, or a chat body if it has `messages`. Raises `RequestError`."""
-        generation = parse_generation(
-            body,
-            self._tokenizer,
-            chat=body.get("messages") is not None,
-            context_length=self._tokenizer.context_length,
-        )
+        generation = self._parse_request(body)
         decoder = self._tokenizer.create_decoder(generation.stop)
         token_ids, pieces = [], []
         for token_id in self._generate_tokens(generation):
@@ -65,23 +61,45 @@ class Reference:
                 break
         return {"token_ids": token_ids, "text": "".join(pieces) + decoder.flush_text()}
 
+    def predict_tokens(self, body: dict[str, Any], answer_ids: list[int]) -> Iterator[int]:
+        """Yield, for each index of `answer_ids`, the token that follows the ones before it.
+
+        This is teacher forcing. A token does not depend on how rows are batched, so the result
+        equals that of `complete_request` up to and including the first wrong token of `answer_ids`.
+        """
+        generation = self._parse_request(body)
+        self._compute_prefix(generation.prompt[:-1])
+        inputs = [generation.prompt[-1], *answer_ids][:-1]
+        sampling = generation.sampling.encode()
+        for start in range(0, len(inputs), _PREFILL_ROW_COUNT):
+            yield from self._run_tokens(inputs[start : start + _PREFILL_ROW_COUNT], sampling)
+
+    def _parse_request(self, body: dict[str, Any]) -> Generation:
+        return parse_generation(
+            body,
+            self._tokenizer,
+            chat=body.get("messages") is not None,
+            context_length=self._tokenizer.context_length,
+        )
+
     def _generate_tokens(self, generation: Generation) -> Iterator[int]:
         # The prompt's last token always runs, because its logits are not kept.
-        shared_count = _count_shared_tokens(self._computed_tokens, generation.prompt[:-1])
-        del self._computed_tokens[shared_count:]
-        pending_tokens = generation.prompt[shared_count:]
-        while len(pending_tokens) > _PREFILL_ROW_COUNT:
-            self._run_tokens(pending_tokens[:_PREFILL_ROW_COUNT], sampling=None)
-            del pending_tokens[:_PREFILL_ROW_COUNT]
-
+        *prefix, token_id = generation.prompt
+        self._compute_prefix(prefix)
         sampling = generation.sampling.encode()
         for _ in range(generation.max_tokens):
-            token_id = int.from_bytes(self._run_tokens(pending_tokens, sampling), "little")
+            [token_id] = self._run_tokens([token_id], sampling)
             yield token_id
-            pending_tokens = [token_id]
 
-    def _run_tokens(self, token_ids: list[int], sampling: bytes | None) -> bytes:
-        """Append `token_ids` to the sequence. With `sampling`, return the next token id."""
+    def _compute_prefix(self, token_ids: list[int]) -> None:
+        """Make `token_ids` the sequence whose KV the pool holds."""
+        shared_count = _count_shared_tokens(self._computed_tokens, token_ids)
+        del self._computed_tokens[shared_count:]
+        for start in range(shared_count, len(token_ids), _PREFILL_ROW_COUNT):
+            self._run_tokens(token_ids[start : start + _PREFILL_ROW_COUNT], sampling=None)
+
+    def _run_tokens(self, token_ids: list[int], sampling: bytes | None) -> list[int]:
+        """Append `token_ids` to the sequence. With `sampling`, return the token after each."""
         start, row_count = len(self._computed_tokens), len(token_ids)
         batch = Batch(
             inputs=np.array(token_ids, np.int32).tobytes(),
@@ -89,12 +107,12 @@ class Reference:
             table_indices=np.zeros(row_count, np.int32),
             block_tables=self._block_tables,
             write_mask=np.ones(row_count, np.bool_),
-            output_rows=np.array([row_count - 1] if sampling else [], np.int32),
-            sampling=[sampling] if sampling else [],
+            output_rows=np.arange(row_count if sampling else 0, dtype=np.int32),
+            sampling=[sampling] * row_count if sampling else [],
         )
         output = self._device.run_graph(self._graph, batch)
         self._computed_tokens += token_ids
-        return output
+        return array("i", output).tolist()
 
 
 def _count_shared_tokens(left: list[int], right: list[int]) -> int:

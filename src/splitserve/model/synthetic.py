@@ -56,6 +56,8 @@ _PROFILES = {
     "synthetic:demo": _create_profile(layer_count=12, head_size=4, layer_bytes=500_000),
     "synthetic:roverlake": _create_profile(layer_count=80, head_size=4, layer_bytes=20_000_000),
     "synthetic:large-kv": _create_profile(layer_count=80, head_size=40, layer_bytes=20_000_000),
+    # For separate machines: the tokens of `roverlake`, with unscaled shards of 7 GB.
+    "synthetic:full-size": _create_profile(layer_count=80, head_size=4, layer_bytes=500_000_000),
 }
 
 
