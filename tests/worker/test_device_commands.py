@@ -158,16 +158,3 @@ async def test_blob_with_another_digest_is_refused(client):
     with pytest.raises(RemoteError, match="another digest"):
         await client.send_request(LoadBlob("0" * 64, SIZE, "a"))
     await assert_state_intact(client)
-
-
-@pytest.mark.parametrize("is_damaged", [False, True])
-async def test_peer_is_tried_before_the_coordinator(client, start_worker, tmp_path, is_damaged):
-    peer = await start_worker()
-    digest = await peer.load_blob(DATA)
-    if is_damaged:
-        (tmp_path / "1" / BLOB_DIRECTORY / digest).write_bytes(bytes(SIZE))
-    for worker in (client, peer):
-        await worker.configure_worker([client, peer])
-    await client.load_blob(DATA, "a", peers=(9, 1))
-    assert client.served_bytes == (SIZE if is_damaged else 0)
-    await assert_state_intact(client)

@@ -110,11 +110,6 @@ class ReplicaGroup:
         self.replicas.pop(worker_id, None)
         self.disconnect_replica(worker_id)
 
-    def list_idle_copies(self, shard: int) -> tuple[int, ...]:
-        """Return the copies that can send weights. A busy copy's link is needed for KV."""
-        copies = () if self.scheduler.cursors else self.replicas.list_sources(shard)
-        return tuple(filter(self.replicas.is_protecting, copies))
-
     # Sequences
 
     def add_sequence(self, sequence: Sequence, match: PrefixMatch) -> None:

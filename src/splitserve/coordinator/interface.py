@@ -119,7 +119,9 @@ class Effects(Protocol):
     def release_worker(self, worker_id: int, *, erase: bool) -> None:
         """Stop connecting to the worker. With `erase`, first free its memory if it is reachable."""
 
-    def provision_worker(self, worker_id: int, slot: Slot | None, peers: tuple[int, ...]) -> None:
+    def provision_worker(
+        self, worker_id: int, slot: Slot | None, sources: list[tuple[str, ...]]
+    ) -> None:
         """Load a slot's shard, raising `KvPoolReady` and then `WeightsReady`.
 
         For None, stage every shard on the worker's disk. A disconnection or another call ends it.

@@ -9,6 +9,7 @@ import math
 from dataclasses import dataclass
 from functools import partial
 
+from splitserve.coordinator.blob_sources import list_blob_sources
 from splitserve.coordinator.clock import Clock
 from splitserve.coordinator.cluster_state import (
     ClusterRecord,
@@ -225,9 +226,8 @@ class Membership:
 
     def _provision_worker(self, worker: Worker) -> None:
         worker.is_provisioning = True
-        slot = worker.member_slot
-        peers = self._groups[slot.group].list_idle_copies(slot.shard) if slot else ()
-        self._effects.provision_worker(worker.worker_id, slot, peers)
+        sources = list_blob_sources(self.record, worker.worker_id)
+        self._effects.provision_worker(worker.worker_id, worker.member_slot, sources)
 
     def _review_member(self, worker: Worker, slot: Slot) -> None:
         group, worker_id = self._groups[slot.group], worker.worker_id

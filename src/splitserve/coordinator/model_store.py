@@ -22,6 +22,7 @@ class ModelStore:
         self._offers: dict[str, Blob] = {}
         self._offer_counts: Counter[str] = Counter()
         self._reads: dict[str, asyncio.Future[bytes]] = {}
+        self._pending_digests: dict[Blob, asyncio.Task[str]] = {}
 
     def measure_shard(self, layers: range) -> ShardSize:
         shard = self.model.build_shard(layers, 1, BLOCK_SIZE)
@@ -32,6 +33,14 @@ class ModelStore:
             self.model.build_shard(range(*layers), placement.block_count, placement.block_size)
             for layers in placement.layer_ranges
         ]
+
+    async def get_digest(self, blob: Blob) -> str:
+        """Hash `blob` at most once, although all workers of its shard start together."""
+        if blob not in self._pending_digests:
+            task = asyncio.create_task(asyncio.to_thread(blob.get_digest))
+            task.add_done_callback(lambda _: self._pending_digests.pop(blob))
+            self._pending_digests[blob] = task
+        return await asyncio.shield(self._pending_digests[blob])
 
     @contextmanager
     def offer_blob(self, digest: str, blob: Blob) -> Iterator[None]:

@@ -49,7 +49,7 @@ class RemoteDevice:
         await self._free_buffers(set(info.buffers) - {buffer.handle for buffer in shard.buffers})
         await self._connection.send_request(SetKvPool(pool_handle, shard.kv_layout))
 
-    async def load_shard(self, shard: Shard, peers: tuple[int, ...]) -> None:
+    async def load_shard(self, shard: Shard, peers: tuple[str, ...]) -> None:
         # The graph is registered last and goes with any of its buffers, so it proves the weights.
         if hash_graph(shard.encoded_graph) in (await self.get_info()).graphs:
             return
@@ -59,9 +59,12 @@ class RemoteDevice:
         await self._load_blobs(blobs, peers)
         await self._connection.send_request(RegisterGraph(shard.encoded_graph))
 
-    async def stage_shards(self, shards: Sequence[Shard]) -> None:
-        buffers = [buffer for shard in shards for buffer in shard.buffers]
-        await self._load_blobs([(blob, None) for buffer in buffers for blob in buffer.blobs], ())
+    async def stage_shards(
+        self, shards: Sequence[Shard], sources: Sequence[tuple[str, ...]]
+    ) -> None:
+        for shard, peers in zip(shards, sources, strict=True):
+            blobs = [(blob, None) for buffer in shard.buffers for blob in buffer.blobs]
+            await self._load_blobs(blobs, peers)
 
     async def free_memory(self) -> None:
         info = await self.get_info()
@@ -73,13 +76,15 @@ class RemoteDevice:
             await self._connection.send_request(FreeBuffer(handle))
 
     async def _load_blobs(
-        self, blobs: Iterable[tuple[Blob, str | None]], peers: tuple[int, ...]
+        self, blobs: Iterable[tuple[Blob, str | None]], peers: tuple[str, ...]
     ) -> None:
         remaining = iter(blobs)
+        order_lock = asyncio.Lock()  # A worker waits for its peer, so both need the same order.
 
         async def load_remaining() -> None:
             for blob, handle in remaining:
-                digest = await asyncio.to_thread(blob.get_digest)
+                async with order_lock:
+                    digest = await self._store.get_digest(blob)
                 with self._store.offer_blob(digest, blob):
                     request = LoadBlob(digest, blob.size, handle, blob.offset, peers)
                     await self._connection.send_request(request)

@@ -112,9 +112,9 @@ class Term:
             client.close()
 
     def provision_worker(
-        self, worker_id: int, slot: events.Slot | None, peers: tuple[int, ...]
+        self, worker_id: int, slot: events.Slot | None, sources: list[tuple[str, ...]]
     ) -> None:
-        self._workers[worker_id].provision_worker(slot, peers)
+        self._workers[worker_id].provision_worker(slot, sources)
 
     def send_to_worker(self, worker_id: int, message: ControlMessage) -> None:
         self._workers[worker_id].send_message(message)

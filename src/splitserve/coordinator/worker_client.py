@@ -50,13 +50,13 @@ class WorkerClient:
         if self._connection:
             self._connection.send_message(message)
 
-    def provision_worker(self, slot: events.Slot | None, peers: tuple[int, ...]) -> None:
+    def provision_worker(self, slot: events.Slot | None, sources: list[tuple[str, ...]]) -> None:
         context = self._context
 
         async def provision(device: RemoteDevice) -> None:
             if slot is None:
                 await device.free_memory()
-                await device.stage_shards(context.shards)
+                await device.stage_shards(context.shards, sources)
                 return
             shard = context.shards[slot.shard]
             graph = hash_graph(shard.encoded_graph)
@@ -64,7 +64,7 @@ class WorkerClient:
             handle = f"{context.hello.cluster_id}.{slot.group}.{graph}.{EXPECTED_DIGEST[:16]}"
             await device.allocate_shard(shard, handle)
             self._dispatch_event(events.KvPoolReady(self._worker_id, graph))
-            await device.load_shard(shard, peers)
+            await device.load_shard(shard, sources[slot.shard])
             self._dispatch_event(events.WeightsReady(self._worker_id))
 
         self._start_procedure(provision)

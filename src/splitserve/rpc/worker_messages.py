@@ -97,11 +97,14 @@ class LoadBlob(Message):
     size: int
     handle: str | None
     offset: int = 0
-    peers: tuple[int, ...] = ()
+    peers: tuple[str, ...] = ()  # Addresses, in order of preference.
 
 
 class ReadBlob(Message):
-    """A worker's request to a peer or to the coordinator. The reply is `Data`."""
+    """A worker's request to a peer or to the coordinator.
+
+    The reply is `Data`, which is empty if the peer is still loading and lacks the range so far.
+    """
 
     digest: str
     offset: int

@@ -1,104 +1,63 @@
-"""Obtains a verified blob from the disk cache, a peer or the coordinator."""
+"""Obtains verified blobs, and passes them on to peers even while they are being downloaded."""
 
 import asyncio
-import logging
-import time
-from collections import defaultdict, deque
-from collections.abc import Callable, Coroutine
-from dataclasses import dataclass, field
-from functools import partial
-from typing import Any
+import contextlib
 from weakref import WeakValueDictionary
 
-import numpy as np
-
-from splitserve.rpc.connection import Connection, RemoteError
-from splitserve.rpc.pacing import BulkPacer, PacedRequest
-from splitserve.rpc.worker_messages import Data, LoadBlob, ReadBlob
-from splitserve.worker.blob_store import BlobStore, has_digest
+from splitserve.rpc.connection import Connection
+from splitserve.rpc.endpoint import Endpoint
+from splitserve.rpc.worker_messages import LoadBlob, ReadBlob
+from splitserve.worker.blob_downloader import BlobDownloader
+from splitserve.worker.blob_store import BlobStore
+from splitserve.worker.blob_transfer import Download
 from splitserve.worker.interface import CommandError
-from splitserve.worker.peers import PeerLinks
 
-logger = logging.getLogger(__name__)
-
-PEER_RETRY_S = 10.0  # An unreachable peer costs one timeout, not one per blob.
-
-_SendRequest = Callable[[ReadBlob], Coroutine[Any, Any, object]]
-
-
-@dataclass
-class _Source:
-    pacer: BulkPacer = field(default_factory=BulkPacer)
-    lock: asyncio.Lock = field(default_factory=asyncio.Lock)  # One download fills the window.
-    retry_at: float = 0.0
+RANGE_TIMEOUT_S = 0.25  # An empty reply at this interval tells the reader that the worker is alive.
 
 
 class BlobLoader:
-    def __init__(self, store: BlobStore, peers: PeerLinks) -> None:
+    def __init__(self, store: BlobStore, endpoint: Endpoint) -> None:
         self._store = store
-        self._peers = peers
-        self._coordinator_source = _Source()
-        self._peer_sources: defaultdict[int, _Source] = defaultdict(_Source)
+        self._progress = asyncio.Event()
+        self._downloader = BlobDownloader(endpoint, self._progress)
+        self._downloads: dict[str, Download] = {}
         self._digest_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     async def load_blob(self, blob: LoadBlob, coordinator: Connection) -> bytes | memoryview:
         async with self._digest_locks.setdefault(blob.digest, asyncio.Lock()):
-            cached = await asyncio.to_thread(self._store.load_blob, blob.digest)
-            if cached is not None:
-                if len(cached) != blob.size:
-                    raise CommandError(f"size is {blob.size}, but the blob has {len(cached)} bytes")
+            # A miss uses no thread, so downloads start in the order of their requests.
+            if self._store.has_blob(blob.digest) and (cached := await self._read_cache(blob)):
                 return cached
-            data = await self._download_from_peers(blob)
-            if data is None:
-                data = await _download_blob(
-                    blob, self._coordinator_source, coordinator.send_request
-                )
-            await asyncio.to_thread(self._store.store_blob, blob.digest, data)
-            return data
-
-    async def _download_from_peers(self, blob: LoadBlob) -> memoryview | None:
-        for worker_id in blob.peers:
-            source = self._peer_sources[worker_id]
-            if time.monotonic() < source.retry_at:
-                continue
-            send_request = partial(self._peers.send_request, worker_id)
+            download = self._downloads[blob.digest] = Download(blob.digest, blob.size)
             try:
-                return await _download_blob(blob, source, send_request)
-            except (ConnectionError, RemoteError, CommandError) as error:
-                logger.debug("peer %d did not supply blob %s: %s", worker_id, blob.digest, error)
-                if isinstance(error, ConnectionError):
-                    source.retry_at = time.monotonic() + PEER_RETRY_S
-        return None
+                await self._downloader.download_blob(download, blob.peers, coordinator)
+                await asyncio.to_thread(self._store.store_blob, blob.digest, download.data)
+            finally:
+                del self._downloads[blob.digest]
+            return download.data
 
+    async def read_range(self, read: ReadBlob) -> bytes | None:
+        """Return unverified bytes for a peer, or None if the worker does not have them."""
+        end = read.offset + read.size
+        if download := self._downloads.get(read.digest):
+            is_received = end <= download.received_bytes
+            return bytes(download.data[read.offset : end]) if is_received else None
+        if not self._store.has_blob(read.digest):
+            return None
+        return await asyncio.to_thread(self._store.read_range, read.digest, read.offset, read.size)
 
-async def _download_blob(blob: LoadBlob, source: _Source, send_request: _SendRequest) -> memoryview:
-    async with source.lock:
-        data = await _read_chunks(blob, source.pacer, send_request)
-    if not await asyncio.to_thread(has_digest, data, blob.digest):
-        raise CommandError(f"the data received for blob {blob.digest} has another digest")
-    return data
+    async def wait_for_range(self, read: ReadBlob) -> bytes:
+        """Like `read_range`, but return no bytes unless they arrive within `RANGE_TIMEOUT_S`."""
+        deadline = asyncio.get_running_loop().time() + RANGE_TIMEOUT_S
+        with contextlib.suppress(TimeoutError):
+            while (data := await self.read_range(read)) is None:
+                async with asyncio.timeout_at(deadline):
+                    await self._progress.wait()
+            return data
+        return b""
 
-
-async def _read_chunks(blob: LoadBlob, pacer: BulkPacer, send_request: _SendRequest) -> memoryview:
-    data = np.empty(blob.size, np.uint8).data  # A bytearray would be zeroed on the event loop.
-    reads: deque[tuple[PacedRequest, ReadBlob, asyncio.Task[object]]] = deque()
-    offset = 0
-    try:
-        while offset < blob.size or reads:
-            while offset < blob.size and (request := pacer.start_request(time.monotonic())):
-                read = ReadBlob(blob.digest, offset, min(request.size, blob.size - offset))
-                reads.append((request, read, asyncio.create_task(send_request(read))))
-                offset += read.size
-            request, read, task = reads[0]
-            reply = await task
-            if not isinstance(reply, Data) or len(reply.data) != read.size:
-                raise CommandError(f"the reply to {read} does not have the requested size")
-            reads.popleft()
-            pacer.finish_request(request, read.size, time.monotonic(), reply.replied_at)
-            data[read.offset : read.offset + read.size] = reply.data
-    finally:
-        for request, _, task in reads:
-            pacer.cancel_request(request)
-            task.cancel()
-        await asyncio.gather(*(task for _, _, task in reads), return_exceptions=True)
-    return data
+    async def _read_cache(self, blob: LoadBlob) -> bytes | None:
+        data = await asyncio.to_thread(self._store.load_blob, blob.digest)
+        if data is not None and len(data) != blob.size:
+            raise CommandError(f"size is {blob.size}, but the blob has {len(data)} bytes")
+        return data

@@ -34,7 +34,7 @@ def has_digest(data: bytes | memoryview, digest: str) -> bool:
 
 
 class BlobStore:
-    """Methods block and are thread-safe."""
+    """Methods are thread-safe, and all except `has_blob` block."""
 
     def __init__(self, directory: Path, size_limit: int) -> None:
         self._directory = directory / BLOB_DIRECTORY
@@ -51,6 +51,10 @@ class BlobStore:
         if not os.access(self._directory, os.W_OK):
             raise UserError(f"cannot use --dir {directory}: {self._directory} is read-only")
         self._evict_blobs(0)
+
+    def has_blob(self, digest: str) -> bool:
+        check_digest(digest)
+        return digest in self._sizes
 
     def load_blob(self, digest: str) -> bytes | None:
         """Return the verified blob, or None. A damaged file is deleted."""

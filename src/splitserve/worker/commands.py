@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
 
 from splitserve.rpc.connection import Connection
+from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.worker_messages import (
     AllocateBuffer,
     CopyTensor,
@@ -36,6 +37,7 @@ MAX_READ_BYTES = 4 * 2**20  # A reply is encoded on the event loop.
 MAX_BLOB_BYTES = 64 * 2**20
 MAX_CONCURRENT_LOADS = 4  # Each holds a whole blob in memory.
 COPY_CHUNK_BYTES = 256 * 2**10
+MIN_IDLE_S = 2.0  # Since the last step or KV message, before the link may carry weights.
 
 _Result = TypeVar("_Result")
 _Arguments = TypeVarTuple("_Arguments")
@@ -53,6 +55,7 @@ class CommandExecutor:
         store: BlobStore,
         checkpointer: Checkpointer,
         peers: PeerLinks,
+        endpoint: Endpoint,
     ) -> None:
         self._core = core
         self._device = device
@@ -61,7 +64,7 @@ class CommandExecutor:
         self._store = store
         self._checkpointer = checkpointer
         self._peers = peers
-        self._loader = BlobLoader(store, peers)
+        self._loader = BlobLoader(store, endpoint)
         self._load_slots = asyncio.Semaphore(MAX_CONCURRENT_LOADS)
         self._order_lock = asyncio.Lock()
         # One thread, so that the device call of a cancelled command precedes every later call.
@@ -107,7 +110,12 @@ class CommandExecutor:
     async def _read_blob(self, read: ReadBlob) -> Data:
         _check_range("offset", read.offset, MAX_BLOB_BYTES)
         _check_range("size", read.size, MAX_READ_BYTES)
-        data = await asyncio.to_thread(self._store.read_range, read.digest, read.offset, read.size)
+        if time.monotonic() < self._core.served_at + MIN_IDLE_S:
+            raise CommandError("its link is needed for steps and KV")
+        if not self._device.list_graphs():  # The graph is registered after the last blob.
+            return Data(await self._loader.wait_for_range(read))
+        if (data := await self._loader.read_range(read)) is None:
+            raise CommandError(f"it does not have blob {read.digest}")
         return Data(data)
 
     async def _load_blob(self, blob: LoadBlob, coordinator: Connection) -> Done:

@@ -1,5 +1,7 @@
 """The worker's state machine. Messages and the time go in; sends and graph runs come out."""
 
+import math
+
 from splitserve.rpc.worker_messages import (
     Configure,
     ControlMessage,
@@ -29,6 +31,7 @@ class WorkerCore:
         self.membership = Membership(incarnation)
         self.replica: KvReplica | None = None
         self.defect: str | None = None
+        self.served_at = -math.inf  # When it last finished a step or got a KV message.
         self._storage = storage
         self._effects = effects
         self._steps = StepQueue(effects, self.membership)
@@ -97,10 +100,12 @@ class WorkerCore:
             case Ping():
                 self._probed_by.add(sender.worker_id)
             case _ if self.replica:
+                self.served_at = now
                 self.replica.handle_peer_message(message, sender, origin, now)
         self._steps.submit_steps(self.replica, now)
 
     def handle_run_result(self, result: RunResult, now: float) -> None:
+        self.served_at = now
         self._steps.finish_step(result, self.replica, now)
         self._steps.submit_steps(self.replica, now)
 

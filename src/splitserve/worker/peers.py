@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from splitserve.rpc.connection import Connection
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.frame import Envelope
-from splitserve.rpc.worker_messages import Member, ReadBlob, SetTensor
+from splitserve.rpc.worker_messages import Member, SetTensor
 from splitserve.worker.peer_messages import PeerMessage
 
 REQUEST_TIMEOUT_S = 2.0
@@ -59,7 +59,7 @@ class PeerLinks:
         link.connection.send_message(message)
         return True
 
-    async def send_request(self, worker_id: int, request: ReadBlob | SetTensor) -> object:
+    async def send_request(self, worker_id: int, request: SetTensor) -> object:
         """Return the reply, or raise `RemoteError` or `ConnectionError`."""
         link = self._open_link(worker_id)
         if link is None:

@@ -65,7 +65,14 @@ class WorkerServer:
         weights = WeightBuffers(device)
         self._scrubber = Scrubber(self._core, device, weights, self._handle_defect)
         self._executor = CommandExecutor(
-            self._core, device, self._device_thread, weights, store, checkpointer, self._peers
+            self._core,
+            device,
+            self._device_thread,
+            weights,
+            store,
+            checkpointer,
+            self._peers,
+            self._endpoint,
         )
         self._control: Connection | None = None
         self._requests: dict[Connection, set[asyncio.Task[None]]] = {}
@@ -182,11 +189,11 @@ class WorkerServer:
             return partial(self._answer_hello, connection, has_left_cluster)
         if connection is self._control and isinstance(request, DeviceCommand):
             return partial(self._executor.execute_command, request, connection)
-        if self._core.membership.find_sender(Origin(envelope.incarnation, envelope.epoch)):
-            if isinstance(request, ReadBlob):
-                return partial(self._executor.execute_command, request, connection)
-            if isinstance(request, SetTensor):
-                return partial(self._executor.write_peer_chunk, request)
+        if isinstance(request, ReadBlob):  # It changes nothing, and may come from any group.
+            return partial(self._executor.execute_command, request, connection)
+        origin = Origin(envelope.incarnation, envelope.epoch)
+        if isinstance(request, SetTensor) and self._core.membership.find_sender(origin):
+            return partial(self._executor.write_peer_chunk, request)
         raise CommandError(
             f"{type(request).__name__} is not allowed on this connection: device commands need "
             "the latest accepted Hello, and peer requests need a current member"
