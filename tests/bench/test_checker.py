@@ -8,11 +8,12 @@ from typer.testing import CliRunner
 
 from splitserve.bench.checker import check_history
 from splitserve.bench.history import (
+    CounterSample,
     Event,
     Fault,
     History,
     HistoryWriter,
-    MemorySample,
+    ProcessSample,
     RunEnd,
     RunStart,
     StatusSample,
@@ -20,7 +21,8 @@ from splitserve.bench.history import (
     TurnRequest,
     read_history,
 )
-from splitserve.bench.report import build_report, print_report
+from splitserve.bench.report import build_report
+from splitserve.bench.report_text import print_report
 from splitserve.cli.main import app
 from splitserve.errors import UserError
 from splitserve.model.reference import Reference
@@ -47,7 +49,7 @@ def create_status(time_s, state="healthy", epoch=5, eviction_count=0, coordinato
 
 
 def create_history(turn=None, faults=(), statuses=(), has_external_faults=False):
-    start = RunStart(MODEL, "short", 0, 1, has_external_faults)
+    start = RunStart(MODEL, "short", 0, 1, has_external_faults, (0, 1))
     return History(start, RunEnd(0, 100, 0), [turn or create_turn()], list(faults), list(statuses))
 
 
@@ -133,6 +135,16 @@ def test_status_transition(next_status, faulted_role, expected):
     assert list_promises(faults=[create_fault(faulted_role)], statuses=statuses) == expected
 
 
+@pytest.mark.parametrize(
+    ("role", "peer", "expected"),
+    [("gateway", "a", []), ("gateway", "b", ["P3"]), ("worker", "a", ["P3"])],
+)
+def test_standby_may_preempt_a_coordinator_that_a_gateway_cannot_reach(role, peer, expected):
+    faults = [Fault("cut-link", role, ["node"], peer, False, 1, 5, 6)]
+    statuses = [create_status(2), create_status(3, coordinator="b", epoch=6)]
+    assert list_promises(faults=faults, statuses=statuses) == expected
+
+
 def test_empty_or_unrestored_run_fails():
     assert list_promises(faults=[create_fault(restored_s=None)]) == ["run"]
     history = create_history()
@@ -160,15 +172,58 @@ def test_report_attributes_stalls_to_faults(capsys):
         create_fault("log", start_s=6.1, restored_s=8),
     ]
     history = create_history(create_turn([1, 2, 2.5, 3, 6, 11]), faults)
-    history.memory_samples = [MemorySample(60 * i, "worker-0", 1, i * 2**21) for i in range(8)]
+    history.process_samples = [
+        ProcessSample(60 * i, "worker-0", "worker", 1, i * 2**21, 30 * i) for i in range(8)
+    ]
     report = build_report(history, [])
     summary = report.faults["worker pause"]
     assert (summary.count, summary.stall_s.median, summary.stall_s.maximum) == (2, 2, 3)
     assert summary.restoration_s.maximum == 1.5
     assert report.faults["log pause"].stall_s.maximum == 5
     assert report.memory["worker-0"].trend_mib_per_minute == pytest.approx(2)
+    assert report.cpu_cores == {"worker": 0.5}
     print_report(report)
     assert capsys.readouterr().out.endswith("PASS: no violation\n")
+
+
+def test_report_separates_the_period_of_a_fault_from_the_rest():
+    statuses = [create_status(9.9), create_status(10.1, eviction_count=1)]
+    turn = create_turn([8, 8.5, 9, 10.5, 11])
+    history = create_history(turn, [create_fault(start_s=10, restored_s=12)], statuses)
+    history.counter_samples = [
+        CounterSample(time_s, {"repeated_steps": count})
+        for time_s, count in [(0, 5), (5, 6), (15, 26), (20, 0), (25, 4), (101, 99)]
+    ]
+    report = build_report(history, [])
+    counter, summary = report.counters["repeated_steps"], report.faults["worker pause"]
+    assert (counter.total, counter.per_second, counter.without_fault) == (25, 1, 5)
+    assert (summary.eviction_count, summary.session_tokens_per_s.median) == (1, 2)
+    assert (summary.stall_s.maximum, report.stall_without_fault_s) == (1.5, 0.5)
+
+
+def test_wait_at_the_end_of_an_abandoned_turn_is_a_stall():
+    turn = create_turn([1, 2], outcome="abandoned")
+    turn.end_s = 15
+    history = create_history(turn, [create_fault()])
+    assert build_report(history, []).faults["worker pause"].stall_s.maximum == 13
+    assert list_promises(turn) == ["P3"]
+
+
+def test_files_merge_on_a_common_clock(tmp_path):
+    paths = [tmp_path / str(index) for index in range(3)]
+    for index, path in enumerate(paths):
+        history = create_history(create_turn(events=[Event(1, "opened", 0)]))
+        history.start = RunStart(MODEL, "short", 0, 3, False, (index, index + 1), 1000 - index)
+        write_history(path, history)
+    history = read_history(*reversed(paths))
+    assert (history.start.client_bounds, history.end) == ((0, 3), RunEnd(2, 100, 0))
+    assert [turn.arrival_times.tolist() for turn in history.turns] == [[3, 4], [2, 3], [1, 2]]
+    assert [turn.events[0].time_s for turn in history.turns] == [3, 2, 1]
+    for indices in [(0, 2), (0, 1, 1, 2)]:
+        with pytest.raises(UserError, match="missing or repeated"):
+            read_history(*(paths[index] for index in indices))
+    result = CliRunner().invoke(app, ["bench", "--check", *map(str, paths[:2])])
+    assert "clients 0 to 1, expected 0 to 2" in str(result.exception)
 
 
 def test_command_finds_wrong_duplicated_skipped_and_missing_tokens(tmp_path):
@@ -186,6 +241,7 @@ def test_command_finds_wrong_duplicated_skipped_and_missing_tokens(tmp_path):
         ("wrong", request, "cancelled", [ids[0], ids[1] ^ 1]),
         ("duplicated", request, "completed", ids[:3] + ids[2:5]),
         ("skipped", request, "cancelled", ids[:2] + ids[3:]),
+        ("invalid", request, "cancelled", [ids[0] + 4096, ids[1]]),
         ("missing", request, "completed", ids[:5]),
         ("extra", request, "completed", [*ids, 600]),
     ]:
@@ -197,5 +253,7 @@ def test_command_finds_wrong_duplicated_skipped_and_missing_tokens(tmp_path):
     result = CliRunner().invoke(app, ["bench", "--check", str(path), "--json"])
     assert result.exit_code == 1
     violations = json.loads(result.stdout)["violations"]
-    expected = dict.fromkeys(["wrong", "duplicated", "skipped", "missing", "extra"], "P1")
+    expected = dict.fromkeys(
+        ["wrong", "duplicated", "skipped", "invalid", "missing", "extra"], "P1"
+    )
     assert {item["session_id"]: item["promise"] for item in violations} == expected

@@ -19,7 +19,9 @@ from splitserve.bench.target import Target
 from splitserve.bench.workload import WORKLOADS
 from splitserve.errors import UserError
 
-WORKLOAD = dataclasses.replace(WORKLOADS["short"], interruption_probability=0.8, is_preloaded=True)
+WORKLOAD = dataclasses.replace(
+    WORKLOADS["short"], interruption_probability=0.8, is_preloaded=True, ramp_up_s=0
+)
 CONTROL_NODES = {role: [f"{role}/0", f"{role}/1"] for role in ("coordinator", "log", "gateway")}
 
 
@@ -115,7 +117,8 @@ async def cluster(monkeypatch):
     monkeypatch.setattr(Target, "inject_fault", mock.inject_fault)
     monkeypatch.setattr(client, "REFUSAL_DELAY_S", 0.01)
     monkeypatch.setattr(monitor, "STATUS_INTERVAL_S", 0.01)
-    monkeypatch.setattr("splitserve.bench.driver.START_INTERVAL_S", 0)
+    monkeypatch.setattr(fault_scheduler, "CYCLE_DURATION_S", 0.002)
+    monkeypatch.setattr(fault_scheduler, "CYCLE_DOWNTIME_S", 0.002)
     monkeypatch.setattr(fault_scheduler, "POLL_INTERVAL_S", 0.005)
     monkeypatch.setattr(fault_scheduler, "SETTLE_TIME_S", 0.01)
     monkeypatch.setattr(fault_scheduler, "SHORT_DURATION_S", (0.01, 0.03))
@@ -183,6 +186,18 @@ async def test_faults_overlap_only_across_redundancy_sets(cluster, tmp_path):
     assert not any(fault.exceeds_redundancy for fault in faults)
     last_actions = {node: action for action, node in cluster.injections}
     assert "kill" not in last_actions.values()
+
+
+async def test_cycle_applies_each_action_to_each_worker_in_turn(cluster, tmp_path):
+    settings = FaultSettings(("kill", "cut-link"), ("worker",), 0.001, is_cyclic=True)
+    faults = (await record_run(cluster, tmp_path, settings)).faults
+    assert len(faults) > 1
+    assert all(old.restored_s < new.start_s for old, new in itertools.pairwise(faults))
+    for index, fault in enumerate(faults):
+        shard, copy = divmod((index // 2 + index % 2 * 4) % 8, 2)
+        assert (fault.action, fault.nodes) == (settings.actions[index % 2], [f"{shard}/{copy}"])
+        if fault.action == "cut-link":
+            assert fault.peer == (f"{shard + 1}/{copy}" if shard < 3 else "coordinator/0")
 
 
 async def test_shard_with_an_unhealthy_copy_gets_no_fault(cluster, tmp_path):

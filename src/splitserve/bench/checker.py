@@ -31,6 +31,8 @@ def check_history(history: History) -> Iterator[Violation]:
         yield Violation("run", 0, "the history is incomplete: the run was interrupted")
     elif not any(turn.token_count for turn in history.turns):
         yield Violation("run", 0, "no client received a token")
+    elif history.end.load_end_s <= history.end.load_start_s:
+        yield Violation("run", 0, "the parts of the run never applied their load at the same time")
     for fault in history.faults:
         if history.end is not None and fault.restored_s is None:
             message = f"redundancy was not restored after {fault.action} {', '.join(fault.nodes)}"
@@ -68,6 +70,13 @@ class _Timeline:
     def may_have_fault(self, start_s: float, end_s: float, *roles: str) -> bool:
         faults = self.list_faults(start_s, end_s)
         return self._has_external_faults or any(fault.role in roles for fault in faults)
+
+    def may_replace_coordinator(self, start_s: float, end_s: float, name: str | None) -> bool:
+        """A standby also preempts a coordinator that is cut off from a gateway or a whole shard."""
+        return self.may_have_fault(start_s, end_s, "coordinator", "log") or any(
+            fault.peer == name and (fault.role == "gateway" or fault.exceeds_redundancy)
+            for fault in self.list_faults(start_s, end_s)
+        )
 
     def exceeds_redundancy(self, start_s: float, end_s: float) -> bool:
         """The cluster's own status counts as evidence only if the faults are unknown."""
@@ -150,7 +159,7 @@ def _check_statuses(history: History, timeline: _Timeline) -> Iterator[Violation
             continue
         period = old.time_s, new.time_s
         is_takeover = new.coordinator != old.coordinator
-        if is_takeover and not timeline.may_have_fault(*period, "coordinator", "log"):
+        if is_takeover and not timeline.may_replace_coordinator(*period, old.coordinator):
             message = f"{old.coordinator} lost leadership without a coordinator or log fault"
             yield Violation("P3", new.time_s, message)
         if new.epoch < old.epoch:

@@ -4,13 +4,14 @@ import asyncio
 import contextlib
 import uuid
 from array import array
-from collections.abc import AsyncIterator
-from typing import Annotated, Any
+from collections.abc import AsyncIterator, Mapping
+from typing import Annotated
 
 import aiohttp
 import msgspec
 
 from splitserve.bench.history import Event, EventKind, HistoryWriter, Turn, TurnRequest
+from splitserve.bench.target import Target
 from splitserve.bench.workload import TurnPlan
 
 # A gateway may hold a request for 5 s during a coordinator failover, and is otherwise never
@@ -57,10 +58,12 @@ class Client:
     """Runs one turn at a time, and moves to the next gateway whenever a stream ends early."""
 
     def __init__(
-        self, index: int, urls: list[str], http: aiohttp.ClientSession, history: HistoryWriter
+        self, index: int, target: Target, http: aiohttp.ClientSession, history: HistoryWriter
     ) -> None:
-        self._index = self._gateway_index = index
-        self._urls = urls
+        self.index = self._gateway_index = index
+        self.open_turn: Turn | None = None
+        self._target = target
+        self._urls = target.urls
         self._http = http
         self._history = history
         # Not a list: the garbage collector would visit each token of each client in one pause.
@@ -68,11 +71,12 @@ class Client:
 
     async def run_turn(self, plan: TurnPlan) -> Turn:
         data = self._encode_request(plan.request)
-        turn = Turn(self._index, plan.request, self._history.get_time())
+        turn = Turn(self.index, plan.request, self._history.get_time(), key_index=plan.key_index)
+        self.open_turn = turn
         try:
             await self._complete_turn(turn, plan, data)
         finally:
-            turn.end_s = self._history.get_time()
+            self.open_turn, turn.end_s = None, self._history.get_time()
             self._history.write_record(turn)
         self._context.extend(turn.token_ids)
         return turn
@@ -91,17 +95,19 @@ class Client:
             session_path = f"/v1/sessions/{turn.session_id}"
             try:
                 if interruption == "cancel":
-                    async with self._send_request("POST", f"{session_path}/cancel"):
+                    async with self._send_request(turn, "POST", f"{session_path}/cancel"):
                         await self._record_stored_position(turn, session_path)
                     turn.outcome = "cancelled"
                     return
                 if turn.session_id is None or interruption == "retry":
                     position, interruption = 0, None
-                    call = self._send_request("POST", "/v1/completions", data=data, headers=headers)
+                    call = self._send_request(turn, "POST", "/v1/completions", data, headers)
                 else:
                     await self._record_stored_position(turn, session_path)
                     position = turn.token_count
-                    call = self._send_request("GET", f"{session_path}/stream?after={position}")
+                    call = self._send_request(
+                        turn, "GET", f"{session_path}/stream?after={position}"
+                    )
                 async with call as response:
                     await self._read_stream(turn, response, position, stop_position)
                 if stop_position is not None and turn.token_count >= stop_position:
@@ -116,12 +122,20 @@ class Client:
 
     @contextlib.asynccontextmanager
     async def _send_request(
-        self, method: str, path: str, **options: Any
+        self,
+        turn: Turn,
+        method: str,
+        path: str,
+        data: bytes | None = None,
+        headers: Mapping[str, str] = {},
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         """Yield a 200 response. Any failure, also while reading it, raises `_AttemptError`."""
         url = self._urls[self._gateway_index % len(self._urls)]
+        headers = {**headers, **self._target.build_headers(turn.key_index)}
         try:
-            async with self._http.request(method, url + path, **options) as response:
+            async with self._http.request(
+                method, url + path, data=data, headers=headers
+            ) as response:
                 if response.status != 200:
                     raise await _read_error(response)
                 yield response
@@ -174,7 +188,7 @@ class Client:
 
     async def _record_stored_position(self, turn: Turn, session_path: str) -> None:
         # Lost tokens would be regenerated identically, so only this position reveals a loss.
-        async with self._send_request("GET", session_path) as response:
+        async with self._send_request(turn, "GET", session_path) as response:
             self._record_event(turn, "stored", _decode_payload(await response.read()).position)
 
     def _record_event(

@@ -1,4 +1,4 @@
-"""Injects seeded random faults without exceeding redundancy by accident.
+"""Injects faults, at random or in a cycle, without exceeding redundancy by accident.
 
 A redundancy set is a set of nodes that can replace each other: the copies of one shard, the
 coordinators, the log nodes or the gateways. A fault locks the sets that it touches until the
@@ -7,6 +7,7 @@ status shows them restored, so faults overlap only across sets.
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import random
 import time
@@ -33,6 +34,8 @@ SHORT_DURATION_S = (1.0, 8.0)
 LONG_DURATION_S = (16.0, 20.0)  # Beyond the default eviction timeout.
 LONG_PROBABILITY = 0.15
 OUTAGE_PROBABILITY = 0.25
+CYCLE_DURATION_S = 5.0
+CYCLE_DOWNTIME_S = 10.0  # Of a killed worker.
 SETTLE_TIME_S = 1.0  # A status can predate the fault, so "restored" has to hold this long.
 POLL_INTERVAL_S = 0.05
 MAX_LAG_TOKENS = 1024  # A healthy copy under load always lags by the KV in flight.
@@ -45,6 +48,7 @@ class FaultSettings:
     mean_interval_s: float
     max_concurrent_count: int = 1
     may_exceed_redundancy: bool = False
+    is_cyclic: bool = False  # One fault at a time, so that each action hits each worker in turn.
 
 
 @dataclass(frozen=True)
@@ -52,6 +56,7 @@ class RedundancySet:
     role: str
     shard_index: int = 0  # Into `Status.shards`.
     nodes: list[str] = field(default_factory=list, compare=False)
+    group: int = 0
 
     @property
     def is_redundant(self) -> bool:
@@ -85,8 +90,11 @@ class FaultScheduler:
             async with asyncio.TaskGroup() as tasks:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(duration_s):
-                        while True:
-                            await self._start_next_fault(tasks)
+                        for index in itertools.count():
+                            if self._settings.is_cyclic:
+                                await self._run_cyclic_fault(tasks, index)
+                            else:
+                                await self._start_random_fault(tasks)
 
     def _require_redundancy(self, status: Status) -> None:
         for node_set in self._list_sets(status):
@@ -97,7 +105,26 @@ class FaultScheduler:
                     f"--exceed-redundancy, or omit {node_set.role} from --fault-roles"
                 )
 
-    async def _start_next_fault(self, tasks: asyncio.TaskGroup) -> None:
+    async def _run_cyclic_fault(self, tasks: asyncio.TaskGroup, index: int) -> None:
+        await asyncio.sleep(self._settings.mean_interval_s * self._schedule_rng.uniform(0.5, 1.5))
+        status = await self._monitor.wait_until_healthy()
+        actions = self._settings.actions
+        workers = [name for shard in status.shards for name in shard.workers]
+        round_index, action_index = divmod(index, len(actions))
+        # The offsets spread each round over the shards.
+        worker = workers[(round_index + action_index * len(workers) // len(actions)) % len(workers)]
+        fault = create_worker_fault(status, actions[action_index], worker, self._history.get_time())
+        node_sets = frozenset(
+            node_set
+            for node_set in self._list_sets(status)
+            if worker in node_set.nodes or fault.peer in node_set.nodes
+        )
+        self._active[node_sets] = fault
+        duration_s = CYCLE_DOWNTIME_S if fault.action == "kill" else CYCLE_DURATION_S
+        # Unlike awaiting the task, `wait` leaves it running when the run's duration ends.
+        await asyncio.wait([tasks.create_task(self._run_fault(node_sets, fault, duration_s))])
+
+    async def _start_random_fault(self, tasks: asyncio.TaskGroup) -> None:
         settings, rng = self._settings, self._schedule_rng
         action = rng.choice(settings.actions)
         [role] = rng.choices(settings.roles, [ROLE_WEIGHTS[role] for role in settings.roles])
@@ -159,8 +186,10 @@ class FaultScheduler:
             "log": [status.log_leader] if status.log_leader else [],
             "gateway": self._target.urls,
         }
-        shards = enumerate(status.shards)
-        return [RedundancySet("worker", index, shard.workers) for index, shard in shards] + [
+        return [
+            RedundancySet("worker", index, shard.workers, shard.group)
+            for index, shard in enumerate(status.shards)
+        ] + [
             RedundancySet(role, nodes=nodes_by_role[role])
             for role in ("coordinator", "log", "gateway")
         ]
@@ -176,7 +205,7 @@ class FaultScheduler:
         status = statuses[0]
         if node_set.role == "gateway":
             return len(statuses) == len(self._target.urls)
-        if status.state != "degraded":
+        if status.state != "degraded" or self._settings.is_cyclic:
             return status.state == "healthy"
         if node_set.role != "worker":
             return node_set.role not in status.degraded_roles
@@ -233,6 +262,17 @@ class FaultScheduler:
         return None
 
 
+def create_worker_fault(status: Status, action: str, worker: str, start_s: float) -> Fault:
+    """A cut link is the one that carries the worker's outputs in a healthy cluster."""
+    shard = next(shard for shard in status.shards if worker in shard.workers)
+    peer = None
+    if action == "cut-link":
+        copy = shard.workers.index(worker)
+        route = [other.workers[copy] for other in status.shards if other.group == shard.group]
+        peer = [*route, status.coordinator][route.index(worker) + 1]
+    return Fault(action, "worker", [worker], peer, len(shard.workers) == 1, start_s)
+
+
 def _has_link(source: RedundancySet, destination: RedundancySet) -> bool:
     """Whether cutting a link between the sets affects traffic and risks no more than `source`."""
     if destination.role not in PEER_ROLES[source.role]:
@@ -241,4 +281,5 @@ def _has_link(source: RedundancySet, destination: RedundancySet) -> bool:
         return len(source.nodes) > 1
     if source.is_redundant and not destination.is_redundant:
         return False
-    return source.role != destination.role or destination.shard_index == source.shard_index + 1
+    is_next = (destination.group, destination.shard_index) == (source.group, source.shard_index + 1)
+    return source.role != destination.role or is_next

@@ -2,8 +2,12 @@
 
 The file is a signature followed by length-prefixed MessagePack records. Times are seconds since
 the start of the run. A received token takes eight bytes: its id and its arrival time.
+
+Each process of a run writes one file. `read_history` merges them by their wall-clock start times.
 """
 
+import itertools
+import operator
 import os
 import time
 from collections.abc import Iterator
@@ -18,10 +22,13 @@ from numpy.typing import NDArray
 
 from splitserve.errors import UserError
 
-SIGNATURE = b"splitserve history 1\n"  # Ends with the format version.
+SIGNATURE = b"splitserve history 2\n"  # Ends with the format version.
 TICKS_PER_SECOND = 10_000  # Arrival times are uint32 ticks, which last 119 hours.
+_TIME_FIELDS = ("time_s", "start_s", "end_s", "restored_s", "load_start_s", "load_end_s")
 
 TurnKind = Literal["preload", "first", "follow-up"]
+# A turn is abandoned if the run ends without waiting for it, and unfinished if the wait times out.
+Outcome = Literal["unfinished", "completed", "cancelled", "failed", "abandoned"]
 EventKind = Literal[
     "opened",  # The first chunk of a stream.
     "paused",  # A chunk with "status": "paused".
@@ -45,10 +52,12 @@ class RunStart(Record):
     seed: int
     session_count: int
     has_external_faults: bool  # Whether faults may occur that the history does not list.
+    client_bounds: tuple[int, int]  # The clients of this file. The end is exclusive.
+    unix_time_s: float = 0.0  # At time 0.
 
 
 class RunEnd(Record):
-    load_start_s: float  # After the preload.
+    load_start_s: float  # After the preload and the ramp-up.
     load_end_s: float  # Before the open turns drain.
     max_driver_lag_s: float
 
@@ -89,9 +98,10 @@ class Turn(Record):
     start_s: float
     end_s: float = 0.0
     session_id: str | None = None
-    outcome: Literal["unfinished", "completed", "cancelled", "failed"] = "unfinished"
+    outcome: Outcome = "unfinished"
     events: list[Event] = msgspec.field(default_factory=list)
     token_data: bytearray = msgspec.field(default_factory=bytearray)  # uint32 (id, tick) pairs.
+    key_index: int = 0  # Of the API key.
 
     @property
     def token_count(self) -> int:
@@ -134,14 +144,23 @@ class StatusSample(Record):
     worker_states: dict[str, str]  # Omits healthy workers.
 
 
-class MemorySample(Record):
+class ProcessSample(Record):
+    """The totals of a node's process group."""
+
     time_s: float
     node: str
+    role: str
     pid: int
-    resident_bytes: int  # Of the node's process group.
+    resident_bytes: int
+    cpu_s: float
 
 
-AnyRecord = RunStart | RunEnd | Turn | Fault | StatusSample | MemorySample
+class CounterSample(Record):
+    time_s: float
+    values: dict[str, float]  # A takeover or a restart may reset any of them.
+
+
+AnyRecord = RunStart | RunEnd | Turn | Fault | StatusSample | ProcessSample | CounterSample
 
 
 @dataclass
@@ -151,7 +170,8 @@ class History:
     turns: list[Turn] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     statuses: list[StatusSample] = field(default_factory=list)
-    memory_samples: list[MemorySample] = field(default_factory=list)
+    process_samples: list[ProcessSample] = field(default_factory=list)
+    counter_samples: list[CounterSample] = field(default_factory=list)
 
 
 class HistoryWriter:
@@ -163,7 +183,7 @@ class HistoryWriter:
         except OSError as error:
             raise UserError(f"cannot create history file {path}: {error.strerror}") from error
         self._path = path
-        self._start_time = time.monotonic()
+        self._start_time, self.unix_start_time = time.monotonic(), time.time()
         self._executor = ThreadPoolExecutor(max_workers=1)
         self._write_error: OSError | None = None
         self._write_data(SIGNATURE)
@@ -190,7 +210,61 @@ class HistoryWriter:
                 self._write_error = error
 
 
-def read_history(path: Path) -> History:
+def read_history(*paths: Path) -> History:
+    """Merge the files of a run's consecutive clients. The load is the period common to all."""
+    files = sorted(map(_read_file, paths), key=lambda file: file[0].client_bounds)
+    start = _merge_starts([start for start, _ in files])
+    records = []
+    for file_start, file_records in files:
+        for record in file_records:
+            _shift_times(record, file_start.unix_time_s - start.unix_time_s)
+        records += file_records
+    ends, end = [record for record in records if isinstance(record, RunEnd)], None
+    if len(ends) == len(files):
+        start_times, end_times, lags = zip(*map(msgspec.structs.astuple, ends), strict=True)
+        end = RunEnd(max(start_times), min(end_times), max(lags))
+    return History(
+        start,
+        end,
+        turns=[record for record in records if isinstance(record, Turn)],
+        faults=[record for record in records if isinstance(record, Fault)],
+        statuses=[record for record in records if isinstance(record, StatusSample)],
+        process_samples=[record for record in records if isinstance(record, ProcessSample)],
+        counter_samples=[record for record in records if isinstance(record, CounterSample)],
+    )
+
+
+def _merge_starts(starts: list[RunStart]) -> RunStart:
+    get_identity = operator.attrgetter("workload", "seed", "session_count")
+    for left, right in itertools.pairwise(starts):
+        if get_identity(left) != get_identity(right):
+            raise UserError(
+                "the history files differ in workload, seed or sessions: "
+                f"{get_identity(left)} and {get_identity(right)}"
+            )
+        if left.client_bounds[1] != right.client_bounds[0]:
+            raise UserError(
+                "a history file is missing or repeated: the next one starts at client "
+                f"{right.client_bounds[0]}, expected {left.client_bounds[1]}"
+            )
+    return msgspec.structs.replace(
+        starts[0],
+        client_bounds=(starts[0].client_bounds[0], starts[-1].client_bounds[1]),
+        unix_time_s=min(start.unix_time_s for start in starts),
+    )
+
+
+def _shift_times(record: Record, offset_s: float) -> None:
+    for name in _TIME_FIELDS:
+        if (time_s := getattr(record, name, None)) is not None:
+            setattr(record, name, time_s + offset_s)
+    if isinstance(record, Turn):
+        np.frombuffer(record.token_data, "<u4")[1::2] += round(offset_s * TICKS_PER_SECOND)
+        for event in record.events:
+            _shift_times(event, offset_s)
+
+
+def _read_file(path: Path) -> tuple[RunStart, list[AnyRecord]]:
     try:
         with path.open("rb") as file:
             records = list(_read_records(file)) if file.read(len(SIGNATURE)) == SIGNATURE else []
@@ -198,14 +272,7 @@ def read_history(path: Path) -> History:
         raise UserError(f"cannot read history file {path}: {error}") from error
     if not records or not isinstance(records[0], RunStart):
         raise UserError(f"{path} is not a history file of this version of `splitserve bench`")
-    return History(
-        start=records[0],
-        end=next((record for record in records if isinstance(record, RunEnd)), None),
-        turns=[record for record in records if isinstance(record, Turn)],
-        faults=[record for record in records if isinstance(record, Fault)],
-        statuses=[record for record in records if isinstance(record, StatusSample)],
-        memory_samples=[record for record in records if isinstance(record, MemorySample)],
-    )
+    return records[0], records[1:]
 
 
 def _read_records(file: BinaryIO) -> Iterator[AnyRecord]:

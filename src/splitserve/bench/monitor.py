@@ -1,26 +1,18 @@
-"""Samples the cluster's status, the nodes' memory and the driver's own scheduling lag."""
+"""Samples the cluster's status."""
 
 import asyncio
-import contextlib
-import os
-from collections import Counter
-from pathlib import Path
 from typing import NoReturn
 
 import aiohttp
 import msgspec
-import psutil
 
-from splitserve.bench.history import HistoryWriter, MemorySample, StatusSample
+from splitserve.bench.history import HistoryWriter, StatusSample
 from splitserve.bench.target import Target
-from splitserve.cluster.handle import read_cluster_file
 from splitserve.errors import UserError
 from splitserve.rpc.session_messages import ShardStatus, WorkerStatus
 
 STATUS_INTERVAL_S = 0.25
 STATUS_TIMEOUT_S = 2.0
-MEMORY_INTERVAL_S = 2.0
-LAG_INTERVAL_S = 0.01
 HEALTHY_TIMEOUT_S = 600.0
 
 
@@ -40,7 +32,6 @@ class Status(msgspec.Struct):
 
 class Monitor:
     def __init__(self, target: Target, http: aiohttp.ClientSession, history: HistoryWriter) -> None:
-        self.max_lag_s = 0.0
         self._target = target
         self._http = http
         self._history = history
@@ -49,11 +40,8 @@ class Monitor:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._measure_lag())
             for index, url in enumerate(self._target.urls):
                 tasks.create_task(self._poll_status(index, url))
-            if self._target.directory is not None:
-                tasks.create_task(self._poll_memory(self._target.directory))
 
     def get_statuses(self, since_s: float) -> list[Status]:
         """Return the last status of each gateway that answered since `since_s`, newest first."""
@@ -73,33 +61,27 @@ class Monitor:
                 reason = statuses[0].reason if statuses else "no gateway answers"
                 raise UserError(f"cluster is not healthy after {HEALTHY_TIMEOUT_S:g} s: {reason}")
 
+    async def fetch_body(self, url: str) -> bytes:
+        async with self._http.get(
+            url,
+            headers=self._target.build_headers(),
+            timeout=aiohttp.ClientTimeout(total=STATUS_TIMEOUT_S),
+            raise_for_status=True,
+        ) as response:
+            return await response.read()
+
     async def _poll_status(self, gateway_index: int, url: str) -> NoReturn:
-        timeout = aiohttp.ClientTimeout(total=STATUS_TIMEOUT_S)
         while True:
             time_s = self._history.get_time()
             try:
-                async with self._http.get(f"{url}/status", timeout=timeout) as response:
-                    response.raise_for_status()
-                    status = msgspec.json.decode(await response.read(), type=Status)
+                body = await self.fetch_body(f"{url}/status")
+                status = msgspec.json.decode(body, type=Status)
             except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
                 self._errors[url] = f"GET {url}/status: {str(error) or 'timed out'}"
             else:
                 self._responses[url] = time_s, status
                 self._history.write_record(_summarize_status(time_s, gateway_index, status))
             await asyncio.sleep(STATUS_INTERVAL_S)
-
-    async def _poll_memory(self, directory: Path) -> NoReturn:
-        while True:
-            time_s = self._history.get_time()
-            for sample in await asyncio.to_thread(_sample_memory, directory, time_s):
-                self._history.write_record(sample)
-            await asyncio.sleep(MEMORY_INTERVAL_S)
-
-    async def _measure_lag(self) -> NoReturn:
-        while True:
-            due_s = self._history.get_time() + LAG_INTERVAL_S
-            await asyncio.sleep(LAG_INTERVAL_S)
-            self.max_lag_s = max(self.max_lag_s, self._history.get_time() - due_s)
 
 
 def _summarize_status(time_s: float, gateway_index: int, status: Status) -> StatusSample:
@@ -113,16 +95,3 @@ def _summarize_status(time_s: float, gateway_index: int, status: Status) -> Stat
         status.log_leader,
         {worker.name: worker.state for worker in status.workers if worker.state != "healthy"},
     )
-
-
-def _sample_memory(directory: Path, time_s: float) -> list[MemorySample]:
-    try:
-        names = {node["pid"]: node["name"] for node in read_cluster_file(directory)["nodes"]}
-    except FileNotFoundError:  # The whole cluster is stopped, which is a valid external fault.
-        return []
-    resident_bytes: Counter[int] = Counter()
-    for pid in psutil.pids():
-        with contextlib.suppress(ProcessLookupError, psutil.Error):
-            if (group_id := os.getpgid(pid)) in names:
-                resident_bytes[group_id] += psutil.Process(pid).memory_info().rss
-    return [MemorySample(time_s, names[pid], pid, size) for pid, size in (+resident_bytes).items()]

@@ -1,21 +1,26 @@
-"""The figures of a run, and their text form."""
+"""The figures of a run."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
-from rich import box
-from rich.console import Console
-from rich.table import Table
 
 from splitserve.bench.checker import Violation, get_fault_window
-from splitserve.bench.history import Fault, History, MemorySample
+from splitserve.bench.history import Fault, History, StatusSample, Turn
+from splitserve.bench.usage_summary import (
+    CounterSummary,
+    MemorySummary,
+    Period,
+    summarize_counters,
+    summarize_cpu,
+    summarize_memory,
+)
 
 MIN_RATE_TOKEN_COUNT = 32  # Shorter answers give no meaningful rate.
 REJOIN_MARGIN_S = 1.0  # Traffic returns to a node just after it is restored.
-MAX_PRINTED_VIOLATIONS = 20
 
 Times = NDArray[np.float64]
 
@@ -30,17 +35,21 @@ class Distribution:
 
 
 @dataclass(frozen=True)
-class FaultSummary:
-    count: int
-    stall_s: Distribution | None  # Of each fault's longest token gap.
-    restoration_s: Distribution | None
+class TrafficSummary:
+    total_tokens_per_s: float | None
+    session_tokens_per_s: Distribution | None
+    first_token_s: dict[str, Distribution | None]  # By the kind of turn.
+    refusal_counts: dict[str, int]
 
 
 @dataclass(frozen=True)
-class MemorySummary:
-    peak_mib: float
-    final_mib: float
-    trend_mib_per_minute: float | None
+class FaultSummary:
+    count: int
+    node_count: int
+    eviction_count: int
+    stall_s: Distribution | None  # Of each fault's longest token gap.
+    restoration_s: Distribution | None
+    session_tokens_per_s: Distribution | None  # Of each fault's mean rate while it is in force.
 
 
 @dataclass(frozen=True)
@@ -49,169 +58,164 @@ class Report:
     seed: int
     session_count: int
     token_count: int
+    has_token_check: bool
     turn_counts: dict[str, int]
-    refusal_counts: dict[str, int]
     paused_turn_count: int
     eviction_count: int
-    total_tokens_per_s: float | None
+    measured_s: float | None
     max_driver_lag_s: float | None
-    session_tokens_per_s: Distribution | None
+    traffic: TrafficSummary
+    traffic_by_key: list[TrafficSummary]  # Empty unless the run used several API keys.
     token_gap_s: Distribution | None
-    first_token_s: dict[str, Distribution | None]  # By the kind of turn.
+    stall_without_fault_s: float | None
+    session_tokens_per_s_without_fault: float | None
     faults: dict[str, FaultSummary]
+    counters: dict[str, CounterSummary]
+    cpu_cores: dict[str, float]  # By role.
     memory: dict[str, MemorySummary]
     violations: list[Violation]
 
 
-def build_report(history: History, violations: Iterable[Violation]) -> Report:
+class TokenGaps:
+    """The waits after each token: for the next one, or until the run ended without it."""
+
+    def __init__(self, turns: Sequence[Turn]) -> None:
+        arrivals = [turn.arrival_times for turn in turns]
+        open_gaps = [
+            (times[-1], turn.end_s)
+            for turn, times in zip(turns, arrivals, strict=True)
+            if len(times) and turn.outcome in ("abandoned", "unfinished")
+        ]
+        open_starts, open_ends = np.array(open_gaps).reshape(-1, 2).T
+        self.starts = np.concatenate([open_starts, *(times[:-1] for times in arrivals)])
+        self.ends = np.concatenate([open_ends, *(times[1:] for times in arrivals)])
+        self.lengths = self.ends - self.starts
+        self._token_times = self.ends[len(open_gaps) :]
+
+    def find_overlaps(self, period: Period) -> NDArray[np.bool_]:
+        return np.logical_and(self.ends >= period[0], self.starts <= period[1])
+
+    def get_longest(self, mask: NDArray[np.bool_]) -> float | None:
+        return float(self.lengths[mask].max()) if mask.any() else None
+
+    def compute_rate(self, period: Period) -> float | None:
+        """Return the tokens of `period` per second that a session spent waiting in it."""
+        mask, times = self.find_overlaps(period), self._token_times
+        waited_s = (self.ends[mask].clip(*period) - self.starts[mask].clip(*period)).sum()
+        token_count = np.count_nonzero((times > period[0]) & (times <= period[1]))
+        return float(token_count / waited_s) if waited_s else None
+
+
+def build_report(
+    history: History, violations: Iterable[Violation], *, has_token_check: bool = True
+) -> Report:
     turns, end = history.turns, history.end
-    arrivals = [turn.arrival_times for turn in turns]
-    gap_starts = np.concatenate([np.empty(0), *(times[:-1] for times in arrivals)])
-    gap_ends = np.concatenate([np.empty(0), *(times[1:] for times in arrivals)])
-    rates = [
-        (len(times) - 1) / (times[-1] - times[0])
-        for times in arrivals
-        if len(times) >= MIN_RATE_TOKEN_COUNT and times[-1] > times[0]
-    ]
-    first_token_s: dict[str, list[float]] = defaultdict(list)
-    for turn, times in zip(turns, arrivals, strict=True):
-        first_token_s[turn.request.kind].extend(times[:1] - turn.start_s)
-    total_rate = None
-    if end is not None:
-        masks = ((times >= end.load_start_s) & (times <= end.load_end_s) for times in arrivals)
-        total_rate = sum(int(mask.sum()) for mask in masks) / (end.load_end_s - end.load_start_s)
-    events = [event for turn in turns for event in turn.events]
-    eviction_counts = [sample.eviction_count for sample in history.statuses if sample.coordinator]
+    period = (end.load_start_s, end.load_end_s) if end else (0.0, math.inf)
+    gaps = TokenGaps(turns)
+    fault_periods = list(map(_get_fault_period, history.faults))
+    is_fault_free = gaps.find_overlaps(period)
+    for fault_period in fault_periods:
+        is_fault_free &= ~gaps.find_overlaps(fault_period)
+    fault_free_s = float(gaps.lengths[is_fault_free].sum())
+    key_count = max((turn.key_index + 1 for turn in turns), default=1)
     return Report(
         workload=history.start.workload,
         seed=history.start.seed,
         session_count=history.start.session_count,
         token_count=sum(turn.token_count for turn in turns),
+        has_token_check=has_token_check,
         turn_counts=dict(Counter(turn.outcome for turn in turns)),
-        refusal_counts=dict(Counter(event.detail for event in events if event.kind == "refused")),
         paused_turn_count=sum("paused" in (event.kind for event in turn.events) for turn in turns),
-        eviction_count=max(eviction_counts, default=0) - min(eviction_counts, default=0),
-        total_tokens_per_s=total_rate,
+        eviction_count=_count_evictions(history.statuses, (0, math.inf)),
+        measured_s=period[1] - period[0] if end else None,
         max_driver_lag_s=end.max_driver_lag_s if end else None,
-        session_tokens_per_s=_summarize_values(rates),
-        token_gap_s=_summarize_values(gap_ends - gap_starts),
-        first_token_s={kind: _summarize_values(values) for kind, values in first_token_s.items()},
-        faults=_summarize_faults(history.faults, gap_starts, gap_ends),
-        memory=_summarize_memory(history.memory_samples),
+        traffic=summarize_traffic(turns, period),
+        traffic_by_key=[
+            summarize_traffic([turn for turn in turns if turn.key_index == index], period)
+            for index in range(key_count if key_count > 1 else 0)
+        ],
+        token_gap_s=_summarize_array(gaps.lengths),
+        stall_without_fault_s=gaps.get_longest(is_fault_free),
+        session_tokens_per_s_without_fault=(
+            int(is_fault_free.sum()) / fault_free_s if fault_free_s else None
+        ),
+        faults=_summarize_faults(history, gaps),
+        counters=summarize_counters(history.counter_samples, period, fault_periods),
+        cpu_cores=summarize_cpu(history.process_samples, period),
+        memory=summarize_memory(history.process_samples),
         violations=sorted(violations, key=lambda violation: (violation.promise, violation.time_s)),
     )
 
 
-def _summarize_values(values: Sequence[float] | Times) -> Distribution | None:
+def summarize_traffic(turns: Sequence[Turn], period: Period) -> TrafficSummary:
+    """Exclude the ramp-up and the drain, in which fewer sessions would raise the rates."""
+    start_s, end_s = period
+    token_count, rates = 0, []
+    first_token_s: dict[str, list[float]] = defaultdict(list)
+    for turn in turns:
+        times = turn.arrival_times
+        if len(times) and times[0] >= start_s and turn.start_s <= end_s:
+            first_token_s[turn.request.kind].append(times[0] - turn.start_s)
+        times = times[(times >= start_s) & (times <= end_s)]
+        token_count += len(times)
+        if len(times) >= MIN_RATE_TOKEN_COUNT and times[-1] > times[0]:
+            rates.append((len(times) - 1) / (times[-1] - times[0]))
+    events = (event for turn in turns for event in turn.events)
+    return TrafficSummary(
+        token_count / (end_s - start_s) if start_s < end_s < math.inf else None,
+        _summarize_values(rates),
+        {kind: _summarize_values(values) for kind, values in sorted(first_token_s.items())},
+        dict(Counter(event.detail for event in events if event.kind == "refused")),
+    )
+
+
+def _summarize_values(values: Iterable[float | None]) -> Distribution | None:
+    return _summarize_array(np.array([value for value in values if value is not None]))
+
+
+def _summarize_array(values: Times) -> Distribution | None:
     if len(values) == 0:
         return None
     return Distribution(*np.percentile(values, [1, 50, 95, 99, 100]).round(4).tolist())
 
 
-def _summarize_faults(
-    faults: list[Fault], gap_starts: Times, gap_ends: Times
-) -> dict[str, FaultSummary]:
-    counts: Counter[str] = Counter()
-    stalls, restorations = defaultdict(list), defaultdict(list)
-    for fault in faults:
-        role = f"{fault.role} leader" if fault.is_on_leader else fault.role
-        kind = f"{role} {fault.action}" + (" (outage)" if fault.exceeds_redundancy else "")
-        counts[kind] += 1
-        start_s, end_s = get_fault_window(fault)
-        mask = (gap_ends >= start_s) & (gap_starts <= end_s + REJOIN_MARGIN_S)
+def _get_fault_period(fault: Fault) -> Period:
+    start_s, end_s = get_fault_window(fault)
+    return start_s, end_s + REJOIN_MARGIN_S
+
+
+def _count_evictions(statuses: list[StatusSample], period: Period) -> int:
+    """Count from the last status before `period`, because an eviction may be immediate."""
+    counts = [(sample.time_s, sample.eviction_count) for sample in statuses if sample.coordinator]
+    initial_count = counts[0][1] if counts else 0
+    old_count, new_count = (
+        max((count for time_s, count in counts if time_s <= bound_s), default=initial_count)
+        for bound_s in period
+    )
+    return new_count - old_count
+
+
+def _summarize_faults(history: History, gaps: TokenGaps) -> dict[str, FaultSummary]:
+    def find_stall(fault: Fault) -> float | None:
+        end_s = get_fault_window(fault)[1]
         # The gap that the next fault causes begins with the last token before that fault.
-        next_start_s = min((f.start_s for f in faults if f.start_s > end_s), default=np.inf)
-        mask &= (gap_starts <= end_s) | (gap_ends < next_start_s)
-        if mask.any():
-            stalls[kind].append(float((gap_ends[mask] - gap_starts[mask]).max()))
-        if fault.end_s is not None and fault.restored_s is not None:
-            restorations[kind].append(fault.restored_s - fault.end_s)
+        next_s = min((f.start_s for f in history.faults if f.start_s > end_s), default=math.inf)
+        mask = gaps.find_overlaps(_get_fault_period(fault))
+        return gaps.get_longest(mask & ((gaps.starts <= end_s) | (gaps.ends < next_s)))
+
+    faults_by_kind = defaultdict(list)
+    for fault in history.faults:
+        role = f"{fault.role} leader" if fault.is_on_leader else fault.role
+        suffix = " (outage)" if fault.exceeds_redundancy else ""
+        faults_by_kind[f"{role} {fault.action}{suffix}"].append(fault)
     return {
         kind: FaultSummary(
-            count, _summarize_values(stalls[kind]), _summarize_values(restorations[kind])
+            len(faults),
+            len({node for fault in faults for node in fault.nodes}),
+            sum(_count_evictions(history.statuses, _get_fault_period(fault)) for fault in faults),
+            _summarize_values(map(find_stall, faults)),
+            _summarize_values(f.restored_s - f.end_s for f in faults if f.end_s and f.restored_s),
+            _summarize_values(gaps.compute_rate((f.start_s, f.end_s or math.inf)) for f in faults),
         )
-        for kind, count in sorted(counts.items())
+        for kind, faults in sorted(faults_by_kind.items())
     }
-
-
-def _summarize_memory(samples: list[MemorySample]) -> dict[str, MemorySummary]:
-    """The trend covers the second half of the node's longest-lived process, after its warm-up."""
-    summaries = {}
-    for node in sorted({sample.node for sample in samples}):
-        rows = [(s.time_s, s.pid, s.resident_bytes / 2**20) for s in samples if s.node == node]
-        times, pids, sizes = np.array(rows).T
-        [(pid, sample_count)] = Counter(map(int, pids)).most_common(1)
-        indices = np.flatnonzero(pids == pid)[sample_count // 2 :]
-        trend = None
-        if len(indices) >= 3:
-            trend = float(np.polyfit(times[indices] / 60, sizes[indices], 1)[0])
-        summaries[node] = MemorySummary(float(sizes.max()), float(sizes[-1]), trend)
-    return summaries
-
-
-def print_report(report: Report) -> None:
-    distributions = {
-        "tokens/s per session": report.session_tokens_per_s,
-        "token gap, s": report.token_gap_s,
-        **{f"first token ({kind}), s": value for kind, value in report.first_token_s.items()},
-    }
-    statistics = ("p1", "median", "p95", "p99", "maximum")
-    _print_table(
-        ("metric", *statistics),
-        {name: _get_statistics(value, *statistics) for name, value in distributions.items()},
-    )
-    _print_table(
-        ("fault", "count", "median stall, s", "worst", "median restoration, s", "worst"),
-        {
-            kind: [
-                summary.count,
-                *_get_statistics(summary.stall_s, "median", "maximum"),
-                *_get_statistics(summary.restoration_s, "median", "maximum"),
-            ]
-            for kind, summary in report.faults.items()
-        },
-    )
-    _print_table(
-        ("node", "peak MiB", "final MiB", "trend, MiB/min"),
-        {
-            node: [summary.peak_mib, summary.final_mib, summary.trend_mib_per_minute]
-            for node, summary in report.memory.items()
-        },
-    )
-    print(f"Workload: {report.workload}, {report.session_count} sessions, seed {report.seed}")
-    print(f"Tokens: {report.token_count}, {_format_number(report.total_tokens_per_s)} per second")
-    print(f"Turns: {_format_counts(report.turn_counts)}; {report.paused_turn_count} had a pause")
-    print(f"Refusals: {_format_counts(report.refusal_counts)}")
-    print(f"Evictions: {report.eviction_count}")
-    print(f"Longest driver lag: {_format_number(report.max_driver_lag_s)} s")
-    for violation in report.violations[:MAX_PRINTED_VIOLATIONS]:
-        session = f" (session {violation.session_id})" if violation.session_id else ""
-        print(f"{violation.promise} at {violation.time_s:.1f} s: {violation.message}{session}")
-    counts = Counter(violation.promise for violation in report.violations)
-    print(f"FAIL: violations: {_format_counts(counts)}" if counts else "PASS: no violation")
-
-
-def _get_statistics(distribution: Distribution | None, *names: str) -> list[float | None]:
-    return [getattr(distribution, name, None) for name in names]
-
-
-def _print_table(headers: Sequence[str], rows: dict[str, list[float | None]]) -> None:
-    if not rows:
-        return
-    table = Table(box=box.SIMPLE_HEAD, pad_edge=False, collapse_padding=True)
-    table.add_column(headers[0], no_wrap=True)
-    for header in headers[1:]:
-        table.add_column(header, justify="right")
-    for name, values in rows.items():
-        table.add_row(name, *map(_format_number, values))
-    Console(markup=False).print(table)
-
-
-def _format_number(value: float | None) -> str:
-    if value is None:
-        return "-"
-    return f"{value:.0f}" if abs(value) >= 100 else f"{round(value, 3):z.3g}"
-
-
-def _format_counts(counts: dict[str, int]) -> str:
-    return ", ".join(f"{count} {name}" for name, count in counts.items()) or "none"

@@ -1,9 +1,11 @@
 """The cluster under test, and how to inject a fault into it."""
 
+import json
 import re
 import shlex
 import subprocess
 import sys
+import urllib.request
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -11,15 +13,32 @@ from splitserve.cluster.faults import inject_fault
 from splitserve.cluster.handle import read_cluster_file
 from splitserve.errors import UserError
 
+QUERY_TIMEOUT_S = 5.0
+
 
 @dataclass(frozen=True)
 class Target:
     urls: list[str]
     model: str
-    api_key: str | None = None
+    api_keys: list[str] = field(default_factory=list)
     directory: Path | None = None  # Of a local cluster.
     fault_command: str | None = None
     nodes_by_role: dict[str, list[str]] = field(default_factory=dict)  # Of a local cluster.
+
+    def build_headers(self, key_index: int = 0) -> dict[str, str]:
+        return {"Authorization": f"Bearer {self.api_keys[key_index]}"} if self.api_keys else {}
+
+    def fetch_context_length(self) -> int:
+        """Ask a gateway, because `--ctx-size` may be below the model's context length."""
+        opener, errors = urllib.request.build_opener(urllib.request.ProxyHandler({})), []
+        for url in self.urls:
+            try:
+                request = urllib.request.Request(f"{url}/v1/models", headers=self.build_headers())
+                with opener.open(request, timeout=QUERY_TIMEOUT_S) as response:
+                    return int(json.load(response)["data"][0]["max_model_len"])
+            except (OSError, ValueError, LookupError) as error:
+                errors.append(f"GET {url}/v1/models: {error}")
+        raise UserError(f"no gateway answers: {'; '.join(errors)}")
 
     def inject_fault(
         self, action: str, node: str, peer: str | None = None, duration_s: float | None = None
@@ -50,5 +69,5 @@ def load_local_target(directory: Path) -> Target:
     for node in cluster["nodes"]:
         nodes_by_role.setdefault(node["role"], []).append(node["name"])
     return Target(
-        cluster["gateways"], cluster["model"], cluster["api_key"], directory, None, nodes_by_role
+        cluster["gateways"], cluster["model"], cluster["api_keys"], directory, None, nodes_by_role
     )

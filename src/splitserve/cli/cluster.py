@@ -39,7 +39,7 @@ def run_cluster(
     spares: Annotated[int | None, Option(min=0, help="Spare workers. Default: 0.")] = None,
     port: Annotated[
         int | None,
-        Option(min=0, max=65534, help="First of two gateway ports; 0 picks them. Default: 8080."),
+        Option(min=0, max=65534, help="The first gateway port; 0 picks them. Default: 8080."),
     ] = None,
     worker_memory: Annotated[
         str | None, Option(metavar="SIZE", help="Memory for weights and KV per worker.")
@@ -67,7 +67,7 @@ def run_cluster(
         bool, Option("--stop-on-eof", help="Stop when standard input closes. For parent programs.")
     ] = False,
 ) -> None:
-    """Start the workers, three log nodes, two coordinators and two gateways."""
+    """Start the workers, three log nodes, two coordinators and the gateways."""
     if sys.platform != "linux":
         raise UserError(f"`cluster up` requires Linux, not {sys.platform}")
     from splitserve.cluster.launcher import open_launcher

@@ -1,9 +1,10 @@
-"""Sends a fault to the launcher of a local cluster. Only light imports, for a fast start."""
+"""Sends requests to the launcher of a local cluster. Only light imports, for a fast start."""
 
 import json
 import socket
 from enum import StrEnum
 from pathlib import Path
+from typing import Any
 
 from splitserve.cluster.paths import ClusterPaths
 from splitserve.errors import UserError
@@ -33,6 +34,16 @@ def inject_fault(
     `node` may be None only for `heal`, which then applies to every node.
     """
     request = {"action": action, "node": node, "peer": peer, "duration_s": duration_s}
+    if message := _send_request(directory, action, request)["error"]:
+        raise UserError(message)
+
+
+def fetch_sent_bytes(directory: Path) -> dict[str, int]:
+    """Return the bytes that each node has sent to other nodes since the cluster started."""
+    return _send_request(directory, "the query", "sent-bytes")
+
+
+def _send_request(directory: Path, description: str, request: object) -> dict[str, Any]:
     with socket.socket(socket.AF_UNIX) as connection:
         try:
             with ClusterPaths(directory).open_control_address() as address:
@@ -43,6 +54,5 @@ def inject_fault(
         except OSError as error:
             raise UserError(f"no cluster is running in {directory}: {error.strerror}") from error
     if not reply:
-        raise UserError(f"the cluster in {directory} stopped before {action} had ended")
-    if message := json.loads(reply)["error"]:
-        raise UserError(message)
+        raise UserError(f"the cluster in {directory} stopped before {description} had ended")
+    return dict(json.loads(reply))

@@ -6,7 +6,7 @@ import logging
 import signal
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import Literal, Protocol
 
 import msgspec
 
@@ -67,15 +67,20 @@ class FaultInjector:
     ) -> None:
         """Run one request to its end, even if the client disconnects."""
         with contextlib.closing(writer), contextlib.suppress(asyncio.CancelledError):
-            message = None
             try:
-                request = msgspec.json.decode(await reader.readline(), type=FaultRequest)
-                self._validate_request(request)
-                await self._run_request(request)
+                reply = await self._answer_request(await reader.readline())
             except (UserError, msgspec.DecodeError) as error:
-                message = str(error)
+                reply = {"error": str(error)}
             if not writer.is_closing():
-                writer.write(msgspec.json.encode({"error": message}) + b"\n")
+                writer.write(msgspec.json.encode(reply) + b"\n")
+
+    async def _answer_request(self, line: bytes) -> dict[str, object]:
+        request = msgspec.json.decode(line, type=FaultRequest | Literal["sent-bytes"])
+        if not isinstance(request, FaultRequest):
+            return {name: self._network.get_sent_bytes(i) for name, i in self._indices.items()}
+        self._validate_request(request)
+        await self._run_request(request)
+        return {"error": None}
 
     def _validate_request(self, request: FaultRequest) -> None:
         action = request.action

@@ -168,6 +168,7 @@ class Launcher:
             "launcher_pid": os.getpid(),
             "model": self._topology.settings.model,
             "api_key": self._api_key,
+            "api_keys": self._topology.settings.api_key or [],
             "gateways": self._topology.get_gateway_urls(),
             "credentials": str(self._paths.credentials),
             "nodes": nodes,

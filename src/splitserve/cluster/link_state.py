@@ -6,7 +6,7 @@ import os
 from collections.abc import Collection
 from enum import IntEnum
 
-_COLUMN_COUNT = 6  # Two clocks, link rate, process group and two delays: 8 bytes each.
+_COLUMN_COUNT = 7  # Two clocks, link rate, process group, two delays and a counter: 8 bytes each.
 
 
 class Direction(IntEnum):
@@ -15,7 +15,7 @@ class Direction(IntEnum):
 
 
 class LinkState:
-    """Tables indexed by node. The relays write the link clocks and the launcher writes the rest.
+    """Tables indexed by node. The relays write the clocks and counters, the launcher the rest.
 
     `external_index` stands for every process that is not a node.
     """
@@ -32,7 +32,8 @@ class LinkState:
         self.bytes_per_second = memory[rows * 16 : rows * 24].cast("d")  # 0 means no cap.
         self.process_groups = memory[rows * 24 : rows * 32].cast("q")  # 0 means not running.
         self.min_delays_s = memory[rows * 32 : rows * 40].cast("d")
-        self.max_delays_s = memory[rows * 40 : flags_offset].cast("d")
+        self.max_delays_s = memory[rows * 40 : rows * 48].cast("d")
+        self.sent_bytes = memory[rows * 48 : flags_offset].cast("q")  # One relay writes each row.
         self.corrupt_flags = memory[flags_offset : flags_offset + rows]
         self._silence_flags = memory[flags_offset + rows :]
 

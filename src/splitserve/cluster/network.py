@@ -30,6 +30,9 @@ class Network:
         rows = [(route.listener.fileno(), route.node, route.target_port) for route in routes]
         self._start_process("acceptor", arguments=[relays, rows], descriptors=relays + listeners)
 
+    def get_sent_bytes(self, node: int) -> int:
+        return self._links.sent_bytes[node]
+
     def set_link_rate(self, node: int, bits_per_second: float) -> None:
         self._links.bytes_per_second[node] = bits_per_second / 8
 

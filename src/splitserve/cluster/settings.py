@@ -81,6 +81,9 @@ def resolve_settings(options: ClusterOptions) -> ClusterSettings:
     replicas = 1 if options.replicas is None else options.replicas
     groups, spares = options.groups or 1, options.spares or 0
     worker_count = groups * (replicas + 1) * shards + spares
+    port = _DEFAULT_PORT if options.port is None else options.port
+    if port + groups > 65535:
+        raise UserError(f"--port {port} leaves too few ports for {groups + 1} gateways")
     context_length = options.ctx_size
     if not profile_name:
         context_length = context_length or min(model.config.context_length, DEFAULT_CONTEXT_LENGTH)
@@ -92,7 +95,7 @@ def resolve_settings(options: ClusterOptions) -> ClusterSettings:
         replicas=replicas,
         groups=groups,
         spares=spares,
-        port=_DEFAULT_PORT if options.port is None else options.port,
+        port=port,
         worker_memory=options.worker_memory or profile.worker_memory,
         threads=options.threads or profile.thread_count,
         ctx_size=context_length,

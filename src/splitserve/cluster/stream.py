@@ -107,6 +107,7 @@ class Stream:
         chunk = _Chunk(_flip_bit(data) if self._links.corrupt_flags[node] else data)
         self._chunks.append(chunk)
         self._free_bytes -= len(data)
+        self._links.sent_bytes[node] += len(data)
         start, end = self._links.reserve_link(node, Direction.EGRESS, sent_at, len(data))
         # Cut-through: the chunk enters the receiver's FIFO when its first byte leaves the sender.
         # An earlier reservation would make other senders wait behind this sender's backlog.

@@ -12,7 +12,6 @@ from splitserve.cluster.settings import ClusterSettings
 Role = Literal["worker", "coordinator", "gateway", "log"]
 
 _COORDINATOR_COUNT = 2
-_GATEWAY_COUNT = 2
 _LOG_COUNT = 3
 
 
@@ -63,7 +62,8 @@ def create_topology(settings: ClusterSettings, reservations: PortReservations) -
         )
         return Node(f"{role}-{index}", role, ports)
 
-    gateways = [create_gateway(index) for index in range(_GATEWAY_COUNT)]
+    # One gateway per group, and one more so that any of them may fail.
+    gateways = [create_gateway(index) for index in range(settings.groups + 1)]
     workers = [create_node("worker", index) for index in range(settings.worker_count)]
     coordinators = [create_node("coordinator", index) for index in range(_COORDINATOR_COUNT)]
     log_nodes = [create_node("log", index, port_count=2) for index in range(_LOG_COUNT)]

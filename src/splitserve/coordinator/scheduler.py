@@ -250,4 +250,7 @@ class Scheduler:
         step = self.steps.pop(step_id)
         step.pipeline.step_count -= 1
         self._detector.untrack_step(step_id, has_result=has_result)
+        cursors = (chunk.cursor for chunk in step.chunks)
+        if not has_result or any(not c.pipeline and c.sequence in self.cursors for c in cursors):
+            self._counters["repeated_steps"] += 1  # Abandoned, or hedged on another route.
         return step
