@@ -8,9 +8,10 @@ import blake3
 import pytest
 
 from splitserve.errors import UserError
-from splitserve.model import checkpoint, weights
+from splitserve.model import weights
 from splitserve.model.digest_cache import get_cached_digest
 from splitserve.model.loader import load_model
+from splitserve.model.source_file import SourceFile
 from splitserve.tensor import layout
 from tests.model.checkpoints import LLAMA3_SCALING, update_json, write_checkpoint
 
@@ -136,9 +137,7 @@ def test_warm_start_hashes_nothing(tmp_path, monkeypatch):
     expected = [blake3.blake3(blob.read_data()).hexdigest() for blob in blobs]
     assert [blob.get_digest() for blob in blobs] == expected
     monkeypatch.setattr(weights, "_hash_blob", lambda _: pytest.fail("hashed a blob"))
-    monkeypatch.setattr(
-        checkpoint.SafetensorsFile, "_hash_file", lambda _: pytest.fail("hashed a file")
-    )
+    monkeypatch.setattr(SourceFile, "_hash_file", lambda _: pytest.fail("hashed a file"))
     assert [blob.get_digest() for blob in list_blobs(load_model(spec))] == expected
 
 

@@ -77,6 +77,7 @@ def test_special_token_in_a_message_stays_text(tokenizer, content):
 
 def test_raw_prompt_can_spell_special_tokens(tokenizer):
     assert tokenizer.encode_text("<|im_start|>x") == [START_ID, ord("x")]
+    assert tokenizer.decode_tokens([START_ID, ord("x")]) == "<|im_start|>x"
 
 
 def test_sentencepiece_vocabulary_with_byte_fallback(tmp_path):
@@ -169,7 +170,7 @@ def test_template_failure_is_reported(tmp_path, template, message):
     ("filename", "fields", "message"),
     [
         ("tokenizer.json", {"decoder": {"type": "Fuse"}}, "decoder .*Fuse"),
-        ("tokenizer.json", {"model": {"type": "Unknown"}}, "tokenizer.json"),
+        ("tokenizer.json", {"model": {"type": "Unknown"}}, "the tokenizer of model .* is invalid"),
         ("tokenizer_config.json", {"chat_template": "{% if"}, "chat_template"),
         ("tokenizer_config.json", {"eos_token": "<end>"}, "eos_token '<end>'"),
     ],

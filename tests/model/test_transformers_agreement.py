@@ -1,19 +1,17 @@
 """Comparison with outputs of Hugging Face transformers, recorded by `generate_fixtures.py`."""
 
 import json
-import os
 import socket
 
 import huggingface_hub
 import numpy as np
 import pytest
 
-from splitserve.errors import UserError
-from splitserve.model.files import ModelFiles
 from splitserve.model.loader import load_model
 from splitserve.model.reference import Reference
 from splitserve.model.tokenizer import load_tokenizer
 from tests.model import checkpoints
+from tests.model.gguf_files import convert_checkpoint, write_gguf
 from tests.model.pipeline import Pipeline
 
 # The largest difference, relative to the logits' standard deviation. The KV cache is float16.
@@ -22,17 +20,6 @@ CHATS = [
     json.loads(line)
     for line in (checkpoints.FIXTURE_DIRECTORY / "chats.jsonl").read_text().splitlines()
 ]
-
-
-@pytest.fixture(scope="module")
-def real_model():
-    try:
-        ModelFiles(checkpoints.REAL_MODEL).require_file("model.safetensors")
-    except UserError as error:
-        if os.environ.get("CI"):
-            raise
-        pytest.skip(str(error))
-    return checkpoints.REAL_MODEL
 
 
 def assert_logits_match(name, logits):
@@ -44,9 +31,15 @@ def assert_logits_match(name, logits):
     assert error < TOLERANCE * expected.std()
 
 
+@pytest.mark.parametrize("file_format", ["safetensors", "gguf"])
 @pytest.mark.parametrize("name", checkpoints.VARIANTS)
-def test_logits_of_each_architecture(name, tmp_path):
-    model = load_model(checkpoints.write_checkpoint(tmp_path, **checkpoints.VARIANTS[name]))
+def test_logits_of_each_architecture(name, file_format, tmp_path):
+    arguments = checkpoints.VARIANTS[name]
+    spec = checkpoints.write_checkpoint(tmp_path, **arguments)
+    if file_format == "gguf":
+        types = [arguments.get("dtype", "F32")]
+        spec = write_gguf(tmp_path / "model.gguf", *convert_checkpoint(spec), types)
+    model = load_model(spec)
     logits = Pipeline(model, [1]).compute_logits(checkpoints.PROMPT, checkpoints.LOGIT_POSITIONS)
     assert_logits_match(name, logits)
 

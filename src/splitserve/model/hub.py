@@ -1,5 +1,7 @@
 """Downloads from the Hugging Face Hub. A warm start uses only the Hub's local cache."""
 
+import contextlib
+import glob
 from pathlib import Path
 
 from huggingface_hub import get_cached_repo_tree, snapshot_download
@@ -15,13 +17,16 @@ class Snapshot:
     has not been downloaded yet. Confusing the two would change the stop tokens or the template.
     """
 
-    def __init__(self, repository: str, revision: str) -> None:
+    def __init__(self, repository: str, revision: str, first_filename: str) -> None:
+        """Use the cached commit if it has `first_filename`, and otherwise ask the Hub."""
         self._repository = repository
         self._revision = revision
-        try:
-            self._resolve_commit(local_files_only=True)
-        except UserError:
-            self._resolve_commit(local_files_only=False)
+        self.filenames: set[str] = set()
+        with contextlib.suppress(UserError):
+            self._resolve_commit(first_filename, local_files_only=True)
+        if first_filename not in self.filenames:
+            self._resolve_commit(first_filename, local_files_only=False)
+        self._revision = self.directory.name  # A branch may move between two downloads.
 
     def download_file(self, filename: str, *, local_files_only: bool = False) -> None:
         """Put the file in `directory`."""
@@ -29,25 +34,24 @@ class Snapshot:
             directory = snapshot_download(
                 self._repository,
                 revision=self._revision,
-                allow_patterns=filename,
+                allow_patterns=glob.escape(filename),
                 local_files_only=local_files_only,
             )
         except Exception as error:  # The HTTP and Xet transports share no exception class.
             raise self._create_error(f"its {filename}", error) from None
         self.directory = Path(directory)
 
-    def _resolve_commit(self, *, local_files_only: bool) -> None:
-        self.download_file("config.json", local_files_only=local_files_only)
+    def _resolve_commit(self, filename: str, *, local_files_only: bool) -> None:
+        self.download_file(filename, local_files_only=local_files_only)
         commit = self.directory.name
         try:
             tree = get_cached_repo_tree(self._repository, revision=commit)
         except CachedRepoTreeNotFoundError as error:
             raise self._create_error("its list of files", error) from None
         self.filenames = {entry.path for entry in tree}
-        self._revision = commit  # A branch may move between two downloads.
 
     def _create_error(self, subject: str, cause: Exception) -> UserError:
         return UserError(
-            f"model {self._repository!r} is not a directory, and downloading {subject} "
+            f"model {self._repository!r} is not a local path, and downloading {subject} "
             f"from Hugging Face failed: {cause}"
         )

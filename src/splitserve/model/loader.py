@@ -7,6 +7,7 @@ from splitserve.model import checkpoint, llama, synthetic
 from splitserve.model.config import ModelConfig, parse_config
 from splitserve.model.digest_cache import hash_value
 from splitserve.model.files import ModelFiles
+from splitserve.model.gguf import checkpoint as gguf_checkpoint
 from splitserve.model.shard import Shard, WeightBuffer
 from splitserve.model.weights import (
     PackedTensors,
@@ -76,7 +77,7 @@ class Model:
 
 
 def load_model(spec: str) -> Model:
-    """Load `synthetic:NAME`, a directory or a Hugging Face id, or raise `UserError`.
+    """Load `synthetic:NAME`, a directory, a GGUF file or a Hugging Face id, or raise `UserError`.
 
     The first call for a checkpoint downloads and hashes its files. Later calls read only headers.
     """
@@ -87,7 +88,13 @@ def load_model(spec: str) -> Model:
             spec, profile.config, tensors, synthetic.GENERATOR_VERSION, profile.layer_bytes
         )
     files = ModelFiles(spec)
-    config = parse_config(files.read_json("config.json"))
-    parts = checkpoint.open_checkpoint(files)
-    tensors = checkpoint.collect_tensors(parts, config)
-    return Model(files.name, config, tensors, [part.get_digest() for part in parts])
+    if files.gguf_filenames:
+        gguf_parts = gguf_checkpoint.open_parts(files)
+        config, tensors = gguf_checkpoint.translate_model(gguf_parts)
+        sources = [part.source for part in gguf_parts]
+    else:
+        config = parse_config(files.read_config())
+        parts = checkpoint.open_checkpoint(files)
+        tensors = checkpoint.collect_tensors(parts, config)
+        sources = [part.source for part in parts]
+    return Model(files.name, config, tensors, [source.get_digest() for source in sources])

@@ -14,6 +14,9 @@ from splitserve.model.chat_template import ChatTemplate, ChatTemplateError
 from splitserve.model.config import ModelConfig, parse_config
 from splitserve.model.digest_cache import hash_value
 from splitserve.model.files import ModelFiles
+from splitserve.model.gguf import config as gguf_config
+from splitserve.model.gguf.header import GgufFile
+from splitserve.model.gguf.vocabulary import Vocabulary
 
 # Valid text has no lone surrogate, so a message cannot contain this delimiter.
 _ESCAPE = "\ud800"
@@ -76,7 +79,7 @@ class Tokenizer:
             source = json.dumps(definition | {"padding": None, "truncation": None})
             self._encoder = tokenizers.Tokenizer.from_str(source).compile()
         except ValueError as error:
-            raise UserError(f"tokenizer.json of model {name!r} is invalid: {error}") from None
+            raise UserError(f"the tokenizer of model {name!r} is invalid: {error}") from None
         self.eos_token_ids = tuple(sorted({self._get_eos_token_id(token) for token in eos_tokens}))
         # Lets a gateway, which has no weights, check that it matches the coordinator's model.
         self.fingerprint = hash_value((config, source, self.eos_token_ids))[:32]
@@ -95,6 +98,10 @@ class Tokenizer:
         for piece, token_id in self._encoder.get_vocab().items():
             if token_id < self.vocab_size and token_id not in skipped_ids:
                 self._token_bytes[token_id] = decode_piece(piece)
+        self._spellings = self._token_bytes.copy()
+        for spelling, token_id in self._special_ids.items():
+            if token_id < self.vocab_size:
+                self._spellings[token_id] = spelling.encode()
 
     def encode_text(self, text: str) -> list[int]:
         """Encode a raw prompt, which may spell special tokens, and add BOS if the model has one."""
@@ -128,6 +135,10 @@ class Tokenizer:
                 ).ids
         return token_ids
 
+    def decode_tokens(self, token_ids: Iterable[int]) -> str:
+        """Decode a whole prompt. Unlike in an answer, special tokens are spelled out."""
+        return b"".join(map(self._spellings.__getitem__, token_ids)).decode(errors="replace")
+
     def create_decoder(self, stop: Sequence[str] = ()) -> TextDecoder:
         return TextDecoder(self._token_bytes, stop)
 
@@ -144,7 +155,7 @@ class Tokenizer:
 
 
 def load_tokenizer(spec: str) -> Tokenizer:
-    """Load the tokenizer of `synthetic:NAME`, a directory or a Hugging Face id."""
+    """Load the tokenizer of `synthetic:NAME`, a directory, a GGUF file or a Hugging Face id."""
     if spec.startswith(synthetic.SPEC_PREFIX):
         config = synthetic.get_profile(spec).config
         return Tokenizer(
@@ -156,7 +167,20 @@ def load_tokenizer(spec: str) -> Tokenizer:
         )
 
     files = ModelFiles(spec)
-    model_settings = files.read_json("config.json")
+    return _load_from_gguf(files) if files.gguf_filenames else _load_from_checkpoint(files)
+
+
+def _load_from_gguf(files: ModelFiles) -> Tokenizer:
+    file = GgufFile(files.require_file(files.gguf_filenames[0]))
+    config = gguf_config.parse_config(file)
+    tokens = Vocabulary(file)
+    source = file.get_value("tokenizer.chat_template", str, "")
+    template = ChatTemplate(source, tokens.named_tokens) if source else None
+    return Tokenizer(files.name, config, tokens.build_definition(), template, tokens.stop_tokens)
+
+
+def _load_from_checkpoint(files: ModelFiles) -> Tokenizer:
+    model_settings = files.read_config()
     config = parse_config(model_settings)
     tokenizer_settings = files.read_json("tokenizer_config.json", required=False)
     generation_settings = files.read_json("generation_config.json", required=False)

@@ -7,6 +7,8 @@ from typing import Any
 
 from splitserve.errors import UserError
 
+BYTE_LEVEL = {"type": "ByteLevel", "add_prefix_space": False, "trim_offsets": False}
+SENTENCEPIECE_SPACE = "\u2581"
 SYNTHETIC_EOS_TOKEN = "<|im_end|>"
 SYNTHETIC_CHAT_TEMPLATE = (
     "{% for message in messages %}"
@@ -22,7 +24,6 @@ _BYTE_CHARACTERS = [
 ]
 _CHARACTER_BYTES = {character: byte for byte, character in enumerate(_BYTE_CHARACTERS)}
 _BYTE_FALLBACK_PIECE = re.compile(r"<0x([0-9A-Fa-f]{2})>")
-_SENTENCEPIECE_SPACE = "\u2581"
 
 
 def select_piece_decoder(decoder: object) -> Callable[[str], bytes]:
@@ -56,7 +57,12 @@ def _decode_byte_level_piece(piece: str) -> bytes:
 def _decode_sentencepiece_piece(piece: str) -> bytes:
     if match := _BYTE_FALLBACK_PIECE.fullmatch(piece):
         return bytes.fromhex(match[1])
-    return piece.replace(_SENTENCEPIECE_SPACE, " ").encode()
+    return piece.replace(SENTENCEPIECE_SPACE, " ").encode()
+
+
+def define_added_token(token_id: int, token: str, *, is_special: bool) -> dict[str, Any]:
+    flags = dict.fromkeys(("single_word", "lstrip", "rstrip", "normalized"), False)
+    return {"id": token_id, "content": token, "special": is_special, **flags}
 
 
 def build_synthetic_vocabulary(vocab_size: int) -> dict[str, Any]:
@@ -71,15 +77,12 @@ def build_synthetic_vocabulary(vocab_size: int) -> dict[str, Any]:
     pieces = [*_BYTE_CHARACTERS, *special_tokens, *map("".join, merges)]
     token_ids = {piece: token_id for token_id, piece in enumerate(pieces)}
 
-    flags = dict.fromkeys(("single_word", "lstrip", "rstrip", "normalized"), False)
-    byte_level = {"type": "ByteLevel", "add_prefix_space": False, "trim_offsets": False}
     return {
         "version": "1.0",
         "added_tokens": [
-            {"id": token_ids[token], "content": token, "special": True, **flags}
-            for token in special_tokens
+            define_added_token(token_ids[token], token, is_special=True) for token in special_tokens
         ],
-        "pre_tokenizer": byte_level,
-        "decoder": byte_level,
+        "pre_tokenizer": BYTE_LEVEL,
+        "decoder": BYTE_LEVEL,
         "model": {"type": "BPE", "vocab": token_ids, "merges": merges},
     }

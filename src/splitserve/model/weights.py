@@ -1,5 +1,6 @@
 """Packing of a model's tensors into device buffers, one blob at a time."""
 
+import math
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import partial
@@ -17,11 +18,18 @@ from splitserve.tensor.graph import Weight
 
 @dataclass(frozen=True)
 class SourceTensor:
-    """A vector or matrix that is read on demand."""
+    """A vector or matrix that is read on demand. A quantized type yields its blocks' bytes."""
 
     type: layout.WeightType
     shape: tuple[int, ...]
     read_elements: Callable[[int, int], NDArray[Any]]  # (start, count) in row-major order.
+
+
+def get_source_size(weight_type: layout.WeightType, *shape: int) -> int:
+    """Return the number of bytes of a tensor in a model's file."""
+    if block := layout.BLOCK_FORMATS.get(weight_type):
+        return math.prod(shape) // block.column_count * block.source.itemsize
+    return math.prod(shape) * layout.STORAGE_DTYPES[weight_type].itemsize
 
 
 class PackedTensors:
@@ -57,7 +65,7 @@ class PackedTensors:
         first_row = first_panel * layout.PANEL_ROWS
         row_count = min(panel_count * layout.PANEL_ROWS, weight.row_count - first_row)
         values = self._tensors[name].read_elements(first_row * width, row_count * width)
-        packed = layout.pack_weight(values.reshape(row_count, width), weight.type)
+        packed = layout.pack_weight(values.reshape(row_count, -1), weight.type)
         return memoryview(packed)[skipped_bytes : skipped_bytes + size]
 
 
@@ -84,4 +92,8 @@ def compute_packing_version() -> str:
         layout.pack_weight(sample.astype(dtype), weight_type)
         for weight_type, dtype in layout.STORAGE_DTYPES.items()
     ]
+    for weight_type in layout.BLOCK_FORMATS:
+        data = blake3.blake3().digest(get_source_size(weight_type, 67, 512))
+        blocks = np.frombuffer(data, np.uint8).reshape(67, -1)
+        packed.append(layout.pack_weight(blocks, weight_type))
     return hash_value((layout.WEIGHT_ALIGNMENT, packed))

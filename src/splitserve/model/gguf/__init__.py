@@ -1,0 +1,1 @@
+"""GGUF models, translated into the configuration, tensors and tokenizer of a checkpoint."""
