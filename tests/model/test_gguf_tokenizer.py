@@ -35,6 +35,11 @@ LLAMA3_PATTERN = (
     r" ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+"
 )
 QWEN2_PATTERN = LLAMA3_PATTERN.replace("{1,3}", "")
+UPPER, LOWER = r"[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]", r"[\p{Ll}\p{Lm}\p{Lo}\p{M}]"
+TEKKEN_PATTERN = (
+    rf"[^\r\n\p{{L}}\p{{N}}]?(?:{UPPER}*{LOWER}+)|[^\r\n\p{{L}}\p{{N}}]?(?:{UPPER}+{LOWER}*)|"
+    r"\p{N}| ?[^\s\p{L}\p{N}]+[\r\n/]*|\s*[\r\n]+|\s+(?!\S)|\s+"
+)
 PARAGRAPHS = sorted({text for topic in topics.values() for text in topic.split("\n\n")})
 FRAGMENTS = [
     *"    \n\n\t.,'-=*(1234567890aeé½判例😀\u0301\u00a0\u0663",
@@ -93,7 +98,13 @@ def convert_sentencepiece(processor):
 
 
 @pytest.mark.parametrize(
-    ("name", "pattern"), [("smollm", None), ("llama-bpe", LLAMA3_PATTERN), ("qwen2", QWEN2_PATTERN)]
+    ("name", "pattern"),
+    [
+        ("smollm", None),
+        ("llama-bpe", LLAMA3_PATTERN),
+        ("qwen2", QWEN2_PATTERN),
+        ("tekken", TEKKEN_PATTERN),
+    ],
 )
 def test_byte_level_encoding_matches_tokenizers(create_tokenizer, real_model, name, pattern):
     definition = ModelFiles(real_model).read_json("tokenizer.json")
@@ -107,11 +118,11 @@ def test_byte_level_encoding_matches_tokenizers(create_tokenizer, real_model, na
         steps = [{"type": "Split", **split}, BYTE_LEVEL | {"use_regex": False}]
         definition["pre_tokenizer"] = {"type": "Sequence", "pretokenizers": steps}
         definition["normalizer"] = {"type": "NFC"} if name == "qwen2" else None
-        model["ignore_merges"] = name == "llama-bpe"
+        model["ignore_merges"] = name != "qwen2"
     expected = tokenizers.Tokenizer.from_str(json.dumps(definition)).compile()
     metadata = convert_vocabulary(definition, len(model["vocab"]), name)
     tokenizer = create_tokenizer(metadata | {"tokenizer.ggml.bos_token_id": 1})
-    prefix = [1] if name == "llama-bpe" else []
+    prefix = [1] if name in ("llama-bpe", "tekken") else []
     for text in generate_texts():
         assert tokenizer.encode_text(text) == prefix + expected.encode(text).ids, repr(text)
 

@@ -103,9 +103,9 @@ class Tokenizer:
             if token_id < self.vocab_size:
                 self._spellings[token_id] = spelling.encode()
 
-    def encode_text(self, text: str) -> list[int]:
-        """Encode a raw prompt, which may spell special tokens, and add BOS if the model has one."""
-        return self._encoder.encode(text).ids
+    def encode_text(self, text: str, *, add_special_tokens: bool = True) -> list[int]:
+        """Encode a raw prompt, which may spell special tokens. `add_special_tokens` adds BOS."""
+        return self._encoder.encode(text, add_special_tokens=add_special_tokens).ids
 
     def encode_chat(self, messages: list[dict[str, str]]) -> list[int]:
         """Return the prompt for the assistant's next turn, or raise `ChatTemplateError`.

@@ -27,6 +27,11 @@ def _build_word_pattern(max_digit_count: int) -> str:
 
 
 _GPT2_PATTERN = r"'s|'t|'re|'ve|'m|'ll|'d| ?\p{L}+| ?\p{N}+| ?[^\s\p{L}\p{N}]+|\s+(?!\S)|\s+"
+_TEKKEN_PATTERN = (
+    r"[^\r\n\p{L}\p{N}]?[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]*[\p{Ll}\p{Lm}\p{Lo}\p{M}]+"
+    r"|[^\r\n\p{L}\p{N}]?[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]+[\p{Ll}\p{Lm}\p{Lo}\p{M}]*"
+    r"|\p{N}| ?[^\s\p{L}\p{N}]+[\r\n/]*|\s*[\r\n]+|\s+(?!\S)|\s+"
+)
 _LLAMA3 = _PreTokenizer((_build_word_pattern(3),), adds_bos=True, ignores_merges=True)
 # A file has only the name of its pre-tokenizer, in `tokenizer.ggml.pre`.
 _PRE_TOKENIZERS = {
@@ -35,6 +40,7 @@ _PRE_TOKENIZERS = {
     "llama3": _LLAMA3,
     "qwen2": _PreTokenizer((_build_word_pattern(1),), normalizer={"type": "NFC"}),
     "smollm": _PreTokenizer((r"\p{N}", _GPT2_PATTERN)),
+    "tekken": _PreTokenizer((_TEKKEN_PATTERN,), adds_bos=True, ignores_merges=True),
 }
 # A file has one `eos_token_id`, although its model may have several stop tokens.
 _STOP_SPELLINGS = {"<|end_of_text|>", "<|endoftext|>", "<|eom_id|>", "<|eot_id|>", "<|im_end|>"}
