@@ -16,10 +16,11 @@ import numpy as np
 
 from splitserve.model.loader import load_model
 from splitserve.model.reference import load_shard
+from splitserve.rpc.worker_messages import pack_records
 from splitserve.tensor.cpu import CpuDevice
 from splitserve.worker.interface import DefectError
 from splitserve.worker.kv_cache import KvCache
-from splitserve.worker.peer_messages import KvRange
+from splitserve.worker.peer_messages import KV_RANGE
 from splitserve.worker.scrubber import verify_blocks
 from splitserve.worker.step_plan import plan_step
 from splitserve.worker.step_queue import hash_outputs
@@ -78,7 +79,9 @@ class Experiment:
             range(model.config.vocab_size), k=options.prompt_length
         )
         self.run_step(self.prompt[:-1], 0)
-        ranges = [KvRange(header.block, header.generation, 0, BLOCK_SIZE) for header in self.chain]
+        ranges = pack_records(
+            [(header.block, header.generation, 0, BLOCK_SIZE) for header in self.chain], KV_RANGE
+        )
         self.payloads = [stage.cache.read_payload(ranges, 2**30)[0] for stage in self.stages]
         self.reset_caches()
         self.expected = self.decode_tokens()

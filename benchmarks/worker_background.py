@@ -24,9 +24,10 @@ from splitserve.rpc.worker_messages import (
     Poll,
     Scrub,
     SetKvPool,
+    pack_records,
 )
 from splitserve.tensor.device import KvLayout
-from splitserve.worker.peer_messages import KvAppend, KvPayload, KvRange
+from splitserve.worker.peer_messages import KV_RANGE, KvAppend, KvPayload
 from tests.worker.core_harness import create_chain
 from tests.worker.socket_harness import WorkerClient
 from tests.worker.stored_blocks import create_blocks, write_checkpoint
@@ -81,7 +82,9 @@ async def stream_blocks(client, layout):
     for header in create_chain(range(layout.block_count), 2**40):
         for offset in range(0, 256, token_count):
             await asyncio.sleep(interval_s)
-            ranges = [KvRange(header.block, header.generation, offset, token_count)]
+            ranges = pack_records(
+                [(header.block, header.generation, offset, token_count)], KV_RANGE
+            )
             peer.send_message(KvAppend(KvPayload(pool_id, [header], ranges, data), 0))
 
 

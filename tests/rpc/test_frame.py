@@ -18,7 +18,7 @@ from splitserve.rpc.frame import (
     ProtocolError,
     encode_frame,
 )
-from splitserve.rpc.worker_messages import BlockHeader, ControlMessage, Segment, Step
+from splitserve.rpc.worker_messages import BlockHeader, ControlMessage, Step
 
 seeded = settings(derandomize=True, database=None, deadline=None, max_examples=200)
 envelopes = st.builds(
@@ -90,7 +90,7 @@ def test_damaged_header_is_detected_before_the_body_arrives():
 
 
 def test_mutated_body_with_valid_checksums_raises_only_protocol_errors():
-    step = Step(7, 1, (0, 1), [BlockHeader(1, 2, -1, 0, 5)], [Segment(1, 2, 0, 4, b"s")], b"in")
+    step = Step(7, 1, (0, 1), [BlockHeader(1, 2, -1, 0, 5)], b"segments", [b"s"], b"in")
     rng = random.Random(0)
     for _ in range(20_000):
         body = bytearray(msgspec.msgpack.encode(step))

@@ -1,3 +1,4 @@
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -5,6 +6,7 @@ from splitserve.coordinator.commit_queue import CommitQueue
 from splitserve.coordinator.replication import Replication
 from splitserve.worker.kv_cache import KvCache
 from splitserve.worker.membership import Membership
+from splitserve.worker.peer_messages import KV_RANGE
 from tests.simulation.engine import ViolationError
 from tests.simulation.scenarios import run_seed
 from tests.simulation.world import World
@@ -65,11 +67,9 @@ def remove_generation_check(monkeypatch):
     def write_any_generation(self, payload):
         for header in payload.headers:
             self.table.assign_header(header)
-        ranges = [
-            replace(item, generation=self.table.get_generation(item.block))
-            for item in payload.ranges
-        ]
-        write_payload(self, replace(payload, ranges=ranges))
+        ranges = np.frombuffer(payload.ranges, KV_RANGE).copy()
+        ranges["generation"] = self.table.blocks["generation"][ranges["block"]]
+        write_payload(self, replace(payload, ranges=ranges.tobytes()))
 
     write_payload = KvCache.write_payload
     monkeypatch.setattr(KvCache, "write_payload", write_any_generation)

@@ -8,13 +8,14 @@ from xxhash import xxh3_64_digest
 from splitserve.rpc.worker_messages import (
     BLOCK_STATE,
     NO_BLOCK,
+    SEGMENT,
     BlockHeader,
     Configure,
     Hello,
     Member,
     Poll,
-    Segment,
     Step,
+    pack_records,
 )
 from splitserve.tensor.device import KvLayout
 from splitserve.worker.core import WorkerCore
@@ -40,13 +41,13 @@ def create_step(chain, tokens, start=0, *, route=(0,), step_id=1, epoch=1, block
     while position < len(tokens):
         header, offset = chain[position // block_size], position % block_size
         row_count = min(block_size - offset, len(tokens) - position)
-        sampling = b"\0" if position + row_count == len(tokens) else b""
-        segments.append(Segment(header.block, header.generation, position, row_count, sampling))
+        is_sampled = position + row_count == len(tokens)
+        segments.append((header.block, header.generation, position, row_count, is_sampled))
         if offset == 0:
             headers.append(header)
         position += row_count
     inputs = np.array(tokens[start:], np.int32).tobytes()
-    return Step(step_id, epoch, route, headers, segments, inputs)
+    return Step(step_id, epoch, route, headers, pack_records(segments, SEGMENT), [b"\0"], inputs)
 
 
 def list_keys(chain):

@@ -35,10 +35,12 @@ def build_step(chains, start, end):
     """Return the step and its emulated duration."""
     parts = [create_step(chain, range(end), start, block_size=256) for chain in chains]
     headers = [header for part in parts for header in part.headers]
-    segments = [segment for part in parts for segment in part.segments]
+    segments = b"".join(part.segments for part in parts)
     positions = list(range(start, end)) * len(chains)
     duration_s = parse_step_time(STEP_TIME).compute_duration(len(LAYERS), positions)
-    return Step(1, 1, (0,), headers, segments, HIDDEN_STATE * len(positions)), duration_s
+    return Step(
+        1, 1, (0,), headers, segments, [b"\0"] * len(parts), HIDDEN_STATE * len(positions)
+    ), duration_s
 
 
 def print_percentiles(name, samples):

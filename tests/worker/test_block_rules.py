@@ -1,7 +1,14 @@
 import pytest
 from msgspec.structs import replace
 
-from splitserve.rpc.worker_messages import BlockCopy, CopyBlocks, DropBlocks, Segment, StepRejected
+from splitserve.rpc.worker_messages import (
+    SEGMENT,
+    BlockCopy,
+    CopyBlocks,
+    DropBlocks,
+    StepRejected,
+    pack_records,
+)
 from splitserve.tensor.device import DeviceError, KvLayout
 from splitserve.worker.interface import RunResult
 from splitserve.worker.step_queue import MAX_SUBMITTED_STEPS, MAX_WAITING_STEPS
@@ -25,7 +32,7 @@ def worker():
 
 
 def merge_steps(first, second):
-    fields = ("headers", "segments", "inputs")
+    fields = ("headers", "segments", "sampling", "inputs")
     return replace(first, **{name: getattr(first, name) + getattr(second, name) for name in fields})
 
 
@@ -93,7 +100,7 @@ def test_step_cannot_read_a_block_that_it_resets(worker):
 def test_invalid_segment_is_rejected(worker, block, generation, position, row_count):
     step = create_step(CHAIN, TOKENS[:6])
     worker.run_step(step)
-    segments = [Segment(block, generation, position, row_count, b"")]
+    segments = pack_records([(block, generation, position, row_count, False)], SEGMENT)
     assert isinstance(worker.run_step(replace(step, segments=segments)), StepRejected)
 
 

@@ -10,8 +10,8 @@ from xxhash import xxh3_64_intdigest
 from splitserve.model.loader import load_model
 from splitserve.model.reference import Reference
 from splitserve.rpc.connection import RemoteError
-from splitserve.rpc.worker_messages import Done, FetchBlocks
-from splitserve.worker.peer_messages import KvAppend, KvPayload, KvRange
+from splitserve.rpc.worker_messages import SEGMENT, Done, FetchBlocks, pack_records
+from splitserve.worker.peer_messages import KV_RANGE, KvAppend, KvPayload
 from tests.worker.core_harness import create_chain, create_step, list_keys
 from tests.worker.socket_harness import WorkerClient
 from tests.worker.stored_blocks import flip_bit
@@ -82,7 +82,7 @@ async def test_altered_data_is_used_only_without_the_fence(
         step = create_step(CHAIN, PROMPT[:BLOCK_SIZE], route=(0, 3), block_size=BLOCK_SIZE)
         message = replace(step, inputs=np.ones((BLOCK_SIZE, 160), np.float32).tobytes())
     else:
-        ranges = [KvRange(header.block, header.generation, 0, BLOCK_SIZE)]
+        ranges = pack_records([(header.block, header.generation, 0, BLOCK_SIZE)], KV_RANGE)
         data = np.ones(BLOCK_SIZE * shards[1].kv_layout.token_bytes // 2, np.float16).tobytes()
         pool_id = xxh3_64_intdigest(receiver.graph.encode())
         message = KvAppend(KvPayload(pool_id, [header], ranges, data), 0)
@@ -99,7 +99,9 @@ async def test_altered_data_is_used_only_without_the_fence(
 async def test_traces_of_two_routes_differ_from_the_hop_that_miscomputes(clients):
     async def get_trace(route, trace=b""):
         step = create_step(CHAIN, PROMPT, route=route, block_size=BLOCK_SIZE)
-        step.segments[0] = replace(step.segments[0], sampling=step.segments[-1].sampling)
+        segments = np.frombuffer(step.segments, SEGMENT).copy()
+        segments["is_sampled"][0] = True
+        step.segments, step.sampling = segments.tobytes(), step.sampling * 2
         clients[route[0]].send_message(replace(step, trace=trace))
         result = await clients[route[-1]].get_event()
         return result.trace and np.frombuffer(result.trace, np.uint64).reshape(2, 2)

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from splitserve.coordinator.interface import Route
 from splitserve.coordinator.sequence import Block
-from splitserve.rpc.worker_messages import BLOCK_STATE, BlockCopy, Segment
+from splitserve.rpc.worker_messages import BLOCK_STATE, SEGMENT, BlockCopy
 
 
 class KvInventory:
@@ -64,10 +64,11 @@ class KvInventory:
         self.get_lengths(worker_id)[states["block"]] = states["valid_length"] * is_current
         self._held_generations[self._rows[worker_id], states["block"]] = states["generation"]
 
-    def apply_step(self, route: Route, segments: Sequence[Segment]) -> None:
-        blocks = np.array([segment.block for segment in segments])
-        is_current = self.generations[blocks] == [segment.generation for segment in segments]
-        ends = [segment.position % self.block_size + segment.row_count for segment in segments]
+    def apply_step(self, route: Route, packed_segments: bytes) -> None:
+        segments = np.frombuffer(packed_segments, SEGMENT)
+        blocks = segments["block"]
+        is_current = self.generations[blocks] == segments["generation"]
+        ends = segments["position"] % self.block_size + segments["row_count"]
         cells = np.array(self._get_rows(route))[:, None], blocks
         self._valid_lengths[cells] = np.maximum(self._valid_lengths[cells], is_current * ends)
 

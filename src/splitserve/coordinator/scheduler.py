@@ -28,7 +28,7 @@ from splitserve.coordinator.replication import Replication
 from splitserve.coordinator.router import Router
 from splitserve.coordinator.sequence import Output, Sequence
 from splitserve.coordinator.validation import InvalidMessageError
-from splitserve.rpc.worker_messages import Segment, Step, StepResult
+from splitserve.rpc.worker_messages import SEGMENT, Step, StepResult, pack_records
 
 ROUTE_REVIEW_INTERVAL_S = 0.25
 
@@ -220,28 +220,29 @@ class Scheduler:
 
     def _issue_step(self, pipeline: Pipeline, chunks: list[Chunk], epoch: int) -> Step:
         block_size = self._inventory.block_size
-        headers, segments, inputs = [], [], array("i")
+        headers, segments, sampling, inputs = [], [], [], array("i")
         for cursor, position, end, is_sampled in chunks:
             sequence = cursor.sequence
             inputs += sequence.tokens[position:end]
+            if is_sampled:
+                sampling.append(sequence.sampling)
             while position < end:
                 depth, offset = divmod(position, block_size)
                 header = sequence.blocks[depth].header
                 if offset == 0:
                     headers.append(header)
                 row_count = min(end - position, block_size - offset)
-                sampling = sequence.sampling if is_sampled and position + row_count == end else b""
-                segments.append(
-                    Segment(header.block, header.generation, position, row_count, sampling)
-                )
+                has_output = is_sampled and position + row_count == end
+                segments.append((header.block, header.generation, position, row_count, has_output))
                 position += row_count
         step_id = next(self._step_ids)
         trace = b"" if self._replication == Replication.VERIFY else None
-        message = Step(step_id, epoch, pipeline.route, headers, segments, inputs.tobytes(), trace)
+        route, packed = pipeline.route, pack_records(segments, SEGMENT)
+        message = Step(step_id, epoch, route, headers, packed, sampling, inputs.tobytes(), trace)
         self.steps[step_id] = IssuedStep(message, pipeline, chunks)
         pipeline.step_count += 1
         self._detector.track_step(step_id, pipeline.route, len(inputs))
-        self._depth.record_step(len(inputs), sum(chunk.is_sampled for chunk in chunks))
+        self._depth.record_step(len(inputs), len(sampling))
         self._counters["steps"] += 1
         self._counters["scheduled_tokens"] += len(inputs)
         return message

@@ -4,6 +4,7 @@ A request gets one reply or a `RemoteError`. The other messages are one-way and 
 """
 
 import time
+from collections.abc import Iterable
 
 import msgspec
 import numpy as np
@@ -20,6 +21,11 @@ class Message(msgspec.Struct, array_like=True, tag=True, gc=False):
 
 class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
     pass
+
+
+def pack_records(records: Iterable[tuple[int, ...]], dtype: np.dtype[np.void]) -> bytes:
+    """Encode the records that come one per row. Compiled code reads them without decoding."""
+    return np.fromiter(records, dtype).tobytes()
 
 
 # Device commands: requests that are safe to repeat. The reply is `Done` unless one is named.
@@ -162,14 +168,16 @@ class BlockHeader(Record, frozen=True):
     tag: int  # Opaque to the worker; it tells a new coordinator whose tokens these are.
 
 
-class Segment(Record, frozen=True):
-    """Consecutive rows of one sequence within one block."""
-
-    block: int
-    generation: int
-    position: int  # Of the first row, counted from the start of the sequence.
-    row_count: int
-    sampling: bytes  # Encoded `SamplingParams` for the last row; empty for no output.
+# Consecutive rows of one sequence within one block.
+SEGMENT = np.dtype(
+    [
+        ("block", "<i4"),
+        ("generation", "<i8"),
+        ("position", "<i4"),  # Of the first row, counted from the start of the sequence.
+        ("row_count", "<i2"),
+        ("is_sampled", "u1"),  # Whether the last row has an output.
+    ]
+)
 
 
 class Step(Message):
@@ -185,7 +193,8 @@ class Step(Message):
     epoch: int  # A worker drops a step from before its own or its sender's `join_epoch`.
     route: tuple[int, ...]
     headers: list[BlockHeader]  # For the segments that start at the beginning of their block.
-    segments: list[Segment]
+    segments: bytes  # Packed SEGMENT records.
+    sampling: list[bytes]  # Encoded `SamplingParams` for each sampled segment.
     inputs: bytes
     trace: bytes | None = None
 
@@ -272,7 +281,6 @@ class Report(Message):
     running_row_count: int
     finished_steps: list[FinishedStep]  # Since the previous report.
     probed_by: list[int]  # Since the previous report.
-    fetch_backlog: int  # Blocks left in the catch-up queue.
     step_count: int
     overrun_count: int  # Steps whose kernels outlasted the emulated step time.
     defect: str | None = None  # Why the worker runs no steps and sends no KV until it restarts.

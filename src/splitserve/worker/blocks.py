@@ -1,14 +1,16 @@
 """The header and the valid length of each KV block, and the record of their changes."""
 
-import struct
-from collections.abc import Iterable
-from itertools import takewhile
+from collections.abc import Sequence
 
-from splitserve.rpc.worker_messages import NO_BLOCK, BlockHeader, Record
+import numpy as np
+from numpy.typing import NDArray
+
+from splitserve.rpc.worker_messages import BLOCK_STATE, NO_BLOCK, BlockHeader, Record
+from splitserve.worker import block_rules
+from splitserve.worker.block_rules import BLOCK, Indices
 
 MAX_BLOCK_SIZE = 2**15 - 1
-_MAX_GENERATION = 2**63 - 1
-_BLOCK_STATE = struct.Struct("<iqh")  # One element of `BLOCK_STATE`.
+MAX_GENERATION = 2**63 - 1
 
 
 class SealedBlock(Record, frozen=True):
@@ -43,11 +45,9 @@ class BlockTable:
         self.change_count = change_count
         self.headers: dict[int, BlockHeader] = {}  # Of the blocks in use.
         self.seals = SealTable()
-        self._valid_lengths = [0] * block_count
-        self._full_generations = [0] * block_count  # 0 unless the block is full.
-        self._ancestors: dict[int, tuple[list[int], list[int]]] = {}  # Blocks and generations.
-        self._initial_change_count = change_count
-        self._changed_at: dict[int, int] = {}  # In ascending order of the change count.
+        self.blocks = np.zeros(block_count, BLOCK)
+        self._valid_lengths = self.blocks["valid_length"]
+        self._changed_at = np.full(block_count, change_count)  # A new pool changes every block.
 
     def get_generation(self, block: int) -> int:
         header = self.headers.get(block)
@@ -55,8 +55,8 @@ class BlockTable:
 
     def get_valid_length(self, block: int, generation: int) -> int:
         """Return 0 unless `block` has this generation."""
-        header = self.headers.get(block)
-        return self._valid_lengths[block] if header and header.generation == generation else 0
+        is_current = 0 < generation == self.get_generation(block)
+        return int(self._valid_lengths[block]) if is_current else 0
 
     def is_in_range(self, block: int) -> bool:
         return 0 <= block < self.block_count
@@ -66,7 +66,8 @@ class BlockTable:
         return (
             self.is_in_range(header.block)
             and (header.parent == NO_BLOCK or self.is_in_range(header.parent))
-            and self.get_generation(header.block) < header.generation <= _MAX_GENERATION
+            and self.get_generation(header.block) < header.generation <= MAX_GENERATION
+            and 0 <= header.parent_generation <= MAX_GENERATION
         )
 
     def assign_header(self, header: BlockHeader) -> None:
@@ -74,49 +75,50 @@ class BlockTable:
         if self.can_assign(header):
             self.clear_block(header.block)
             self.headers[header.block] = header
+            self._write_header(header)
+
+    def preview_headers(self, headers: dict[int, BlockHeader]) -> list[tuple[int, np.void]]:
+        """Show `headers` to the compiled rules, until `restore_states` gets the result."""
+        previous_states = []
+        for block, header in headers.items():
+            previous_states.append((block, self.blocks[block].copy()))
+            self._write_header(header)
+        return previous_states
+
+    def restore_states(self, states: list[tuple[int, np.void]]) -> None:
+        for block, state in states:
+            self.blocks[block] = state
 
     def clear_block(self, block: int) -> None:
         self.headers.pop(block, None)
         self.seals.unseal_block(block)
-        self._ancestors.pop(block, None)
-        self._valid_lengths[block] = self._full_generations[block] = 0
+        self.blocks[block]["generation"] = self._valid_lengths[block] = 0
         self.mark_changed(block)
 
-    def raise_valid_length(self, block: int, valid_length: int) -> None:
-        self._valid_lengths[block] = valid_length
-        if valid_length == self.block_size:
-            self._full_generations[block] = self.headers[block].generation
-            self.seals.pending_blocks.add(block)
-            self._ancestors.pop(block, None)
-        self.mark_changed(block)
-
-    def cache_ancestors(self, block: int, ancestors: list[int]) -> None:
-        """Remember a chain. Headers are immutable, so it holds for this whole use of `block`."""
-        self._ancestors[block] = ancestors, list(map(self.get_generation, ancestors))
-
-    def get_full_ancestors(self, block: int) -> list[int] | None:
-        """Return the cached ancestors if each is still full and has its expected generation."""
-        if cached := self._ancestors.get(block):
-            ancestors, generations = cached
-            full_generations = self._full_generations
-            if [full_generations[ancestor] for ancestor in ancestors] == generations:
-                return ancestors
-        return None
+    def extend_blocks(self, extents: Indices) -> None:
+        self.change_count += 1
+        self.seals.pending_blocks.update(
+            block_rules.extend_blocks(
+                self.blocks, extents, self.block_size, self._changed_at, self.change_count
+            )
+        )
 
     def mark_changed(self, block: int) -> None:
         self.change_count += 1
-        self._changed_at.pop(block, None)
         self._changed_at[block] = self.change_count
 
-    def list_changed_blocks(self, since: int) -> Iterable[int]:
-        if since == 0:
-            return self.headers
-        if since < self._initial_change_count:  # Replacing the pool changed every block.
-            return range(self.block_count)
-        return takewhile(lambda block: self._changed_at[block] > since, reversed(self._changed_at))
+    def list_changed_blocks(self, since: int) -> NDArray[np.intp]:
+        """For `since` 0, return the blocks in use."""
+        return (self._changed_at > since if since else self.blocks["generation"]).nonzero()[0]
 
-    def encode_states(self, blocks: Iterable[int]) -> bytes:
-        return b"".join(
-            _BLOCK_STATE.pack(block, self.get_generation(block), self._valid_lengths[block])
-            for block in blocks
-        )
+    def encode_states(self, blocks: Sequence[int] | NDArray[np.intp]) -> bytes:
+        states = np.empty(len(blocks), BLOCK_STATE)
+        states["block"] = blocks
+        states["generation"] = self.blocks["generation"][states["block"]]
+        states["valid_length"] = self._valid_lengths[states["block"]]
+        return states.tobytes()
+
+    def _write_header(self, header: BlockHeader) -> None:
+        state = self.blocks[header.block]
+        state["generation"], state["valid_length"] = header.generation, 0
+        state["parent"], state["parent_generation"] = header.parent, header.parent_generation

@@ -139,7 +139,6 @@ class WorkerCore:
             running_row_count=running_row_count,
             finished_steps=self._steps.pop_finished_steps(now),
             probed_by=sorted(self._probed_by),
-            fetch_backlog=self.replica.fetcher.backlog if self.replica else 0,
             step_count=self._steps.step_count,
             overrun_count=self._steps.overrun_count,
             defect=self.defect,

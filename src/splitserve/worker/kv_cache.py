@@ -8,14 +8,14 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 
 import numpy as np
-from numpy.typing import NDArray
 from xxhash import xxh3_64, xxh3_64_intdigest
 
-from splitserve.rpc.worker_messages import BlockCopy, BlockHeader
+from splitserve.rpc.worker_messages import BlockCopy, BlockHeader, pack_records
 from splitserve.tensor.device import KvLayout
+from splitserve.worker import block_rules
 from splitserve.worker.blocks import BlockTable, SealedBlock
 from splitserve.worker.interface import CHUNK_BYTES, KvStorage
-from splitserve.worker.peer_messages import KvPayload, KvRange
+from splitserve.worker.peer_messages import KV_RANGE, KvPayload
 from splitserve.worker.step_plan import StepPlan
 
 logger = logging.getLogger(__name__)
@@ -34,6 +34,7 @@ class KvCache:
     ) -> None:
         self.handle = handle
         self.layout = layout
+        self.token_bytes = layout.token_bytes
         self.table = BlockTable(layout.block_count, layout.block_size, change_count)
         self.is_attached = True  # Otherwise the storage may hold another pool.
         self.is_restoring = False
@@ -46,26 +47,28 @@ class KvCache:
 
     def count_tokens(self, byte_count: int) -> int:
         """Convert bytes to tokens, rounding up."""
-        return -(-byte_count // self.layout.token_bytes)
+        return -(-byte_count // self.token_bytes)
 
     # Steps
 
     def can_pin(self, plan: StepPlan) -> bool:
         """Return whether `plan` is independent of the submitted steps and the deferred changes."""
-        return not self._deferred_changes and all(
-            other.pinned_blocks.isdisjoint([new.block for new in plan.new_ranges])
-            and plan.pinned_blocks.isdisjoint(other.new_headers)
-            for other in self._plans
+        return not self._deferred_changes and not (
+            self._plans
+            and block_rules.has_conflict(self.table.blocks, plan.read_blocks, plan.new_extents)
         )
 
     def pin_blocks(self, plan: StepPlan) -> None:
         self._plans.append(plan)
+        self._add_pins(plan, 1)
 
-    def commit_step(self, plan: StepPlan) -> None:
+    def commit_step(self, plan: StepPlan) -> tuple[bytes, int]:
+        """Return the packed ranges that became valid, and their token count."""
         for header in plan.new_headers.values():
             self.table.assign_header(header)
-        for new in plan.new_ranges:
-            self.table.raise_valid_length(new.block, new.offset + new.token_count)
+        self.table.extend_blocks(plan.new_extents)
+        ranges, token_count = block_rules.label_extents(self.table.blocks, plan.new_extents)
+        return ranges.tobytes(), token_count
 
     def discard_step(self, plan: StepPlan) -> None:
         """Keep nothing of a step that ran. It has overwritten the blocks that it was to reset."""
@@ -74,17 +77,24 @@ class KvCache:
 
     def unpin_blocks(self, plan: StepPlan) -> None:
         self._plans.remove(plan)
+        self._add_pins(plan, -1)
         while self._deferred_changes and not self._plans:
             self._deferred_changes.popleft()()
 
     # Other changes
 
-    def schedule_change(self, blocks: list[int], apply_change: Callable[[], None]) -> None:
-        """Apply a change to `blocks` once they are unpinned, and after all earlier changes.
+    def schedule_change(
+        self, apply_change: Callable[[], None], blocks: list[int], ranges: bytes = b""
+    ) -> None:
+        """Apply a change once `blocks` and `ranges` are unpinned, and after all earlier changes.
 
         If a hung device fills the queue, the change is lost, as its message could have been.
         """
-        if not self._deferred_changes and not self._is_pinned(blocks):
+        if not (
+            self._deferred_changes
+            or any(map(self._is_pinned, blocks))
+            or block_rules.has_pinned_range(self.table.blocks, ranges)
+        ):
             apply_change()
         elif len(self._deferred_changes) < MAX_DEFERRED_CHANGES:
             self._deferred_changes.append(apply_change)
@@ -94,40 +104,35 @@ class KvCache:
         self.is_attached = False
         self._deferred_changes.clear()
 
+    def is_well_formed(self, payload: KvPayload) -> bool:
+        token_count = block_rules.count_range_tokens(payload.ranges, self.layout.block_size)
+        expected_size = token_count * self.token_bytes
+        return payload.pool_id == self._pool_id and len(payload.data) == expected_size
+
     def write_payload(self, payload: KvPayload) -> None:
-        """Append the part of each range that continues its block's valid positions."""
-        if not self._is_well_formed(payload):
-            return
-        table, token_bytes = self.table, self.layout.token_bytes
+        """Append the part of each well-formed range that continues its block's valid positions."""
         for header in payload.headers:
-            table.assign_header(header)
-        data, data_end = memoryview(payload.data), 0
-        new_lengths: dict[int, int] = {}
-        new_ranges, parts = [], []
-        for kv_range in payload.ranges:
-            block, generation = kv_range.block, kv_range.generation
-            data_end += kv_range.token_count * token_bytes
-            length = new_lengths.get(block) or table.get_valid_length(block, generation)
-            end = kv_range.offset + kv_range.token_count
-            if 0 < generation == table.get_generation(block) and kv_range.offset <= length < end:
-                new_ranges.append((block, length, end - length))
-                parts.append(data[data_end - (end - length) * token_bytes : data_end])
-                new_lengths[block] = end
-        if new_ranges:
-            self._storage.write_kv(_pack_ranges(new_ranges), b"".join(parts))
-        for block, length in new_lengths.items():
-            table.raise_valid_length(block, length)
+            self.table.assign_header(header)
+        extents, token_count = block_rules.select_appendable(self.table.blocks, payload.ranges)
+        if not token_count:
+            return
+        data, size = payload.data, self.token_bytes
+        if token_count * size < len(data):
+            ends = np.frombuffer(payload.ranges, KV_RANGE)["token_count"].cumsum().tolist()
+            parts = zip(ends, extents[:, 2].tolist(), strict=True)
+            data = b"".join([data[(end - count) * size : end * size] for end, count in parts])
+        self._storage.write_kv(extents, data)
+        self.table.extend_blocks(extents)
 
     def copy_blocks(self, copies: Iterable[BlockCopy]) -> None:
         for copy in copies:
             target = copy.target
             if not self.table.is_in_range(target.block):
                 continue
-            source = KvRange(copy.source, copy.source_generation, 0, copy.token_count)
-            data = self.read_payload([source], self.layout.block_size)[0].data
-            token_count = len(data) // self.layout.token_bytes
-            copied = KvRange(target.block, target.generation, 0, token_count)
-            self.write_payload(KvPayload(self._pool_id, [target], [copied], data))
+            valid_length = self.table.get_valid_length(copy.source, copy.source_generation)
+            token_count = min(valid_length, copy.token_count)
+            data = self._read_tokens(copy.source, 0, token_count) if token_count > 0 else b""
+            self._write_tokens(target, 0, data)
             # The coordinator assumes an outcome, so the next report must state the real one.
             self.table.mark_changed(target.block)
 
@@ -143,14 +148,14 @@ class KvCache:
         """Zero one batch of dropped positions, except those that have become valid again."""
         token_budget = self.count_tokens(ERASE_BATCH_BYTES)
         for block in list(self._unerased_ends):
-            if self._is_pinned([block]):
+            if self._is_pinned(block):
                 continue
             end = self._unerased_ends[block]
             valid_length = self.table.get_valid_length(block, self.table.get_generation(block))
             start = max(valid_length, end - token_budget)
             if start < end:
-                zeros = bytes((end - start) * self.layout.token_bytes)
-                self._storage.write_kv(_pack_ranges([(block, start, end - start)]), zeros)
+                zeros = bytes((end - start) * self.token_bytes)
+                self._storage.write_kv(np.array([(block, start, end - start)], np.int32), zeros)
                 token_budget -= end - start
             if start > valid_length:
                 self._unerased_ends[block] = start
@@ -167,10 +172,10 @@ class KvCache:
         block, block_size, hasher = header.block, self.layout.block_size, xxh3_64()
         for offset, token_count in self._split_block():
             is_full = self.table.get_valid_length(block, header.generation) == block_size
-            is_overwritten = any(block in plan.new_headers for plan in self._plans)
+            is_overwritten = self.table.blocks[block]["is_overwritten"]
             if not is_full or is_overwritten or not self.is_attached:
                 raise BlockUnavailableError
-            chunk = self._storage.read_kv(_pack_ranges([(block, offset, token_count)]))
+            chunk = self._read_tokens(block, offset, token_count)
             hasher.update(chunk)
             if offset + token_count == block_size:
                 self._apply_checksum(SealedBlock(header, hasher.intdigest()))
@@ -178,15 +183,14 @@ class KvCache:
 
     def restore_block(self, sealed: SealedBlock, data: bytes) -> Iterator[None]:
         """Write verified data as if a peer had sent it, yielding after each chunk."""
-        header, token_bytes = sealed.header, self.layout.token_bytes
+        header, token_bytes = sealed.header, self.token_bytes
         block, seals = header.block, self.table.seals
         for offset, token_count in self._split_block():
             is_dropped = header.generation <= self._dropped_generations.get(block, 0)
-            if is_dropped or self._is_pinned([block]) or not self.is_attached:
+            if is_dropped or self._is_pinned(block) or not self.is_attached:
                 return
             chunk = data[offset * token_bytes : (offset + token_count) * token_bytes]
-            kv_range = KvRange(block, header.generation, offset, token_count)
-            self.write_payload(KvPayload(self._pool_id, [header], [kv_range], chunk))
+            self._write_tokens(header, offset, chunk)
             if block in seals.pending_blocks and self.table.headers[block] == header:
                 seals.seal_block(sealed)
             yield
@@ -197,32 +201,39 @@ class KvCache:
 
     # Reads
 
-    def read_payload(self, ranges: Iterable[KvRange], token_limit: int) -> tuple[KvPayload, int]:
-        """Read the valid part of `ranges`, up to `token_limit` tokens.
+    def read_payload(self, ranges: bytes, token_limit: int) -> tuple[KvPayload, int]:
+        """Read the valid part of packed `ranges`, up to `token_limit` tokens.
 
         Also return the number of leading ranges that `token_limit` did not truncate.
         """
-        headers, found, finished_count = [], [], 0
-        overwritten_blocks = {block for plan in self._plans for block in plan.new_headers}
-        for kv_range in ranges:
-            block, generation, offset = kv_range.block, kv_range.generation, kv_range.offset
-            valid_length = self.table.get_valid_length(block, generation)
-            available = min(valid_length - offset, kv_range.token_count)
-            if available > 0 and offset >= 0 and block not in overwritten_blocks:
-                if token_limit > 0:
-                    found.append(KvRange(block, generation, offset, min(available, token_limit)))
-                    if offset == 0:
-                        headers.append(self.table.headers[block])
-                token_limit -= available
-                if token_limit < 0:
-                    break
-            finished_count += 1
-        rows = [(kv_range.block, kv_range.offset, kv_range.token_count) for kv_range in found]
-        data = self._storage.read_kv(_pack_ranges(rows)) if rows else b""
-        return KvPayload(self._pool_id, headers, found, data), finished_count
+        blocks = self.table.blocks
+        extents, has_start, range_count = block_rules.select_readable(blocks, ranges, token_limit)
+        found, token_count = block_rules.label_extents(blocks, extents)
+        headers = [
+            self.table.headers[block]
+            for block, offset, count in (extents.tolist() if has_start else ())
+            if count and offset == 0
+        ]
+        data = self._storage.read_kv(extents) if token_count else b""
+        return KvPayload(self._pool_id, headers, found.tobytes(), data), range_count
 
-    def _is_pinned(self, blocks: list[int]) -> bool:
-        return any(not plan.pinned_blocks.isdisjoint(blocks) for plan in self._plans)
+    def _read_tokens(self, block: int, offset: int, token_count: int) -> bytes:
+        return self._storage.read_kv(np.array([(block, offset, token_count)], np.int32))
+
+    def _write_tokens(self, header: BlockHeader, offset: int, data: bytes) -> None:
+        self.table.assign_header(header)
+        if self.table.get_generation(header.block) == header.generation:
+            kv_range = header.block, header.generation, offset, len(data) // self.token_bytes
+            ranges = pack_records([kv_range], KV_RANGE)
+            self.write_payload(KvPayload(self._pool_id, [], ranges, data))
+
+    def _add_pins(self, plan: StepPlan, amount: int) -> None:
+        block_rules.add_pins(self.table.blocks, plan.read_blocks, amount)
+        for block in plan.new_headers:
+            self.table.blocks[block]["is_overwritten"] = amount > 0
+
+    def _is_pinned(self, block: int) -> bool:
+        return self.table.is_in_range(block) and self.table.blocks[block]["pin_count"] > 0
 
     def _split_block(self) -> Iterator[tuple[int, int]]:
         """Yield the offset and the token count of each chunk of a block."""
@@ -239,7 +250,7 @@ class KvCache:
             # The drop cannot wait for the steps that read the block. It changes no pinned data.
             self._drop_block(block)
             for plan in self._plans:
-                if block in plan.pinned_blocks:
+                if block in plan.read_blocks:
                     plan.damaged_blocks.append(block)
             raise BlockUnavailableError
 
@@ -252,17 +263,3 @@ class KvCache:
         self._record_drop(block, self.table.get_generation(block))
         self.table.clear_block(block)
         self._unerased_ends[block] = self.layout.block_size
-
-    def _is_well_formed(self, payload: KvPayload) -> bool:
-        token_count = 0
-        for kv_range in payload.ranges:
-            end = kv_range.offset + kv_range.token_count
-            if not 0 <= kv_range.offset <= end <= self.layout.block_size:
-                return False
-            token_count += kv_range.token_count
-        expected_size = token_count * self.layout.token_bytes
-        return payload.pool_id == self._pool_id and len(payload.data) == expected_size
-
-
-def _pack_ranges(ranges: list[tuple[int, int, int]]) -> NDArray[np.int32]:
-    return np.array(ranges, np.int32)

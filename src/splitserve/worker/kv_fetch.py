@@ -8,11 +8,14 @@ so the stream continues a finished block without a gap.
 import itertools
 from typing import NamedTuple
 
+import numpy as np
+
 from splitserve.rpc.pacing import BulkPacer, PacedRequest
-from splitserve.rpc.worker_messages import Member
+from splitserve.rpc.worker_messages import Member, pack_records
+from splitserve.worker.blocks import MAX_GENERATION
 from splitserve.worker.interface import Effects
 from splitserve.worker.kv_cache import KvCache
-from splitserve.worker.peer_messages import KvRange, KvRead, KvReadReply
+from splitserve.worker.peer_messages import KV_RANGE, KvRead, KvReadReply
 
 READ_TIMEOUT_S = 0.5
 MIN_READ_RANGES = 4
@@ -38,10 +41,6 @@ class KvFetcher:
         self._read_ids = itertools.count(1)
         self._range_limit = MIN_READ_RANGES
 
-    @property
-    def backlog(self) -> int:
-        return len(self._queue)
-
     def replace_queue(self, source: Member | None, blocks: list[_BlockKey], now: float) -> None:
         if source != self.source:
             self.source, self._pacer = source, BulkPacer()
@@ -55,9 +54,10 @@ class KvFetcher:
         if read is None:
             return
         self._pacer.finish_request(read.request, len(reply.payload.data), now, reply.replied_at)
-        for kv_range in reply.payload.ranges:
-            if (key := (kv_range.block, kv_range.generation)) in self._queue:
-                self._queue[key] = kv_range.offset + kv_range.token_count
+        ranges = np.frombuffer(reply.payload.ranges, KV_RANGE).tolist()
+        for block, generation, offset, token_count in ranges:
+            if (block, generation) in self._queue:
+                self._queue[block, generation] = offset + token_count
         for key in read.keys[: reply.finished_count]:
             self._queue.pop(key, None)
         self._range_limit = min(max(4 * reply.finished_count, MIN_READ_RANGES), MAX_READ_RANGES)
@@ -74,7 +74,7 @@ class KvFetcher:
         table = self._cache.table
         return (
             table.is_in_range(block)
-            and table.get_generation(block) <= generation
+            and table.get_generation(block) <= generation <= MAX_GENERATION
             and table.get_valid_length(block, generation) < table.block_size
         )
 
@@ -84,7 +84,7 @@ class KvFetcher:
             and (keys := self._select_blocks())
             and (request := self._pacer.start_request(now))
         ):
-            ranges = list(map(self._get_missing_range, keys))
+            ranges = pack_records(map(self._get_missing_range, keys), KV_RANGE)
             read = KvRead(next(self._read_ids), ranges, self._cache.count_tokens(request.size))
             if not self._effects.send_to_peer(self.source.worker_id, read):
                 self._pacer.cancel_request(request)
@@ -96,7 +96,7 @@ class KvFetcher:
         idle = (key for key in self._queue if key not in in_flight)
         return list(itertools.islice(idle, self._range_limit))
 
-    def _get_missing_range(self, key: _BlockKey) -> KvRange:
+    def _get_missing_range(self, key: _BlockKey) -> tuple[int, ...]:
         table = self._cache.table
         offset = max(table.get_valid_length(*key), self._queue[key])
-        return KvRange(*key, offset, table.block_size - offset)
+        return *key, offset, table.block_size - offset

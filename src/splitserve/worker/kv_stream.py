@@ -6,12 +6,14 @@ backlog delays new steps; for a silent one it is discarded, and `FetchBlocks` re
 """
 
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
-from splitserve.rpc.worker_messages import Member
+import numpy as np
+
+from splitserve.rpc.worker_messages import Member, pack_records
 from splitserve.worker.interface import Effects
 from splitserve.worker.kv_cache import KvCache
-from splitserve.worker.peer_messages import KvAppend, KvPayload, KvRange
+from splitserve.worker.peer_messages import KV_RANGE, KvAppend, KvPayload
 
 ACK_INTERVAL_BYTES = 24 * 2**10  # Also the message size, so a busy stream is acknowledged often.
 MIN_WINDOW_BYTES = 128 * 2**10  # 26 ms at 40 Mbit/s.
@@ -26,7 +28,9 @@ class _ReplicaStream:
         self._effects = effects
         self._cache = cache
         self._worker_id = worker_id
-        self._backlog: deque[KvRange] = deque()
+        self._backlog: deque[tuple[bytes, int]] = deque()  # Ranges and tokens per message.
+        self._backlog_tokens = 0
+        self._message_tokens = cache.count_tokens(ACK_INTERVAL_BYTES)
         self._window_bytes = MIN_WINDOW_BYTES
         self._sent_offset = 0
         self._requested_offset = 0  # The last `ack_offset` sent.
@@ -35,8 +39,12 @@ class _ReplicaStream:
         self._waiting_since = 0.0  # For the next acknowledgement.
         self._recent_acks: deque[tuple[float, int]] = deque()  # Time and offset.
 
-    def append_ranges(self, ranges: list[KvRange], now: float) -> None:
-        self._backlog += ranges
+    def append_ranges(self, ranges: bytes, token_count: int, now: float) -> None:
+        if token_count > self._message_tokens:
+            self._backlog += _split_ranges(ranges, self._message_tokens)
+        elif token_count:
+            self._backlog.append((ranges, token_count))
+        self._backlog_tokens += token_count
         self._send_backlog(now)
 
     def handle_ack(self, offset: int, now: float) -> None:
@@ -52,43 +60,32 @@ class _ReplicaStream:
     def handle_tick(self, now: float) -> None:
         silence_s = self._get_silence(now)
         if silence_s > BACKLOG_TIMEOUT_S:
-            self._backlog.clear()
+            self._discard_backlog()
         if min(silence_s, now - self._requested_at) > ACK_RETRY_S:
             # The request or its acknowledgement may have been lost with a connection.
-            empty_payload, _ = self._cache.read_payload([], 0)
+            empty_payload, _ = self._cache.read_payload(b"", 0)
             self._send_payload(empty_payload, now, requests_ack=True)
 
     def has_backpressure(self, now: float) -> bool:
-        return self._is_backlog_long() and self._get_silence(now) <= BACKPRESSURE_TIMEOUT_S
+        is_backlog_long = self._backlog_tokens * self._cache.token_bytes > self._window_bytes
+        return is_backlog_long and self._get_silence(now) <= BACKPRESSURE_TIMEOUT_S
 
     def _get_silence(self, now: float) -> float:
         is_waiting = self._acknowledged_offset < self._requested_offset
         return now - self._waiting_since if is_waiting else 0.0
 
-    def _is_backlog_long(self) -> bool:
-        token_count = sum(kv_range.token_count for kv_range in self._backlog)
-        return token_count * self._cache.layout.token_bytes > self._window_bytes
+    def _discard_backlog(self) -> None:
+        self._backlog.clear()
+        self._backlog_tokens = 0
 
     def _send_backlog(self, now: float) -> None:
         while self._backlog and self._sent_offset - self._acknowledged_offset < self._window_bytes:
-            payload = self._pop_payload()
+            ranges, token_count = self._backlog.popleft()
+            self._backlog_tokens -= token_count
+            payload, _ = self._cache.read_payload(ranges, token_count)
             self._sent_offset += len(payload.data)
             requests_ack = self._sent_offset - self._requested_offset >= ACK_INTERVAL_BYTES
             self._send_payload(payload, now, requests_ack=requests_ack)
-
-    def _pop_payload(self) -> KvPayload:
-        backlog = self._backlog
-        token_limit = token_budget = self._cache.count_tokens(ACK_INTERVAL_BYTES)
-        ranges = []
-        while backlog and token_budget:
-            head = backlog.popleft()
-            if (excess := head.token_count - token_budget) > 0:
-                block, generation, offset = head.block, head.generation, head.offset
-                backlog.appendleft(KvRange(block, generation, offset + token_budget, excess))
-                head = KvRange(block, generation, offset, token_budget)
-            ranges.append(head)
-            token_budget -= head.token_count
-        return self._cache.read_payload(ranges, token_limit)[0]
 
     def _send_payload(self, payload: KvPayload, now: float, *, requests_ack: bool) -> None:
         if requests_ack:
@@ -97,8 +94,23 @@ class _ReplicaStream:
             self._requested_offset, self._requested_at = self._sent_offset, now
         message = KvAppend(payload, self._sent_offset if requests_ack else 0)
         if not self._effects.send_to_peer(self._worker_id, message):
-            self._backlog.clear()
+            self._discard_backlog()
             self._acknowledged_offset = self._requested_offset = self._sent_offset
+
+
+def _split_ranges(ranges: bytes, token_limit: int) -> Iterator[tuple[bytes, int]]:
+    part, part_tokens = [], 0
+    for block, generation, offset, token_count in np.frombuffer(ranges, KV_RANGE).tolist():
+        end = offset + token_count
+        while offset < end:
+            count = min(end - offset, token_limit - part_tokens)
+            part.append((block, generation, offset, count))
+            offset, part_tokens = offset + count, part_tokens + count
+            if part_tokens == token_limit:
+                yield pack_records(part, KV_RANGE), part_tokens
+                part, part_tokens = [], 0
+    if part:
+        yield pack_records(part, KV_RANGE), part_tokens
 
 
 class KvStreamer:
@@ -116,9 +128,9 @@ class KvStreamer:
             for replica in replicas
         }
 
-    def append_ranges(self, ranges: list[KvRange], now: float) -> None:
+    def append_ranges(self, ranges: bytes, token_count: int, now: float) -> None:
         for stream in self._streams.values():
-            stream.append_ranges(ranges, now)
+            stream.append_ranges(ranges, token_count, now)
 
     def handle_ack(self, sender: Member, offset: int, now: float) -> None:
         if stream := self._streams.get(sender):

@@ -1,5 +1,7 @@
 """One-way messages between workers. Any of them may be lost, repeated or reordered."""
 
+import numpy as np
+
 from splitserve.rpc.worker_messages import (
     BlockHeader,
     ControlMessage,
@@ -13,12 +15,9 @@ from splitserve.rpc.worker_messages import (
     Step,
 )
 
-
-class KvRange(Record, frozen=True):
-    block: int
-    generation: int
-    offset: int
-    token_count: int
+KV_RANGE = np.dtype(
+    [("block", "<i4"), ("generation", "<i8"), ("offset", "<i2"), ("token_count", "<i2")]
+)
 
 
 class KvPayload(Record, frozen=True):
@@ -26,7 +25,7 @@ class KvPayload(Record, frozen=True):
     # field tells their KV apart when a worker has an outdated configuration.
     pool_id: int
     headers: list[BlockHeader]  # For the ranges at offset 0.
-    ranges: list[KvRange]
+    ranges: bytes  # Packed KV_RANGE records.
     data: bytes
 
 
@@ -45,7 +44,7 @@ class KvRead(Message):
     """Asks for the valid part of `ranges`, in order, up to `token_limit` tokens in total."""
 
     read_id: int
-    ranges: list[KvRange]
+    ranges: bytes  # Packed KV_RANGE records.
     token_limit: int
 
 

@@ -2,12 +2,19 @@
 
 from splitserve.rpc.pacing import MAX_REQUEST_BYTES
 from splitserve.rpc.worker_messages import CopyBlocks, DropBlocks, FetchBlocks, Member
+from splitserve.worker.block_rules import count_range_tokens
 from splitserve.worker.interface import Effects
 from splitserve.worker.kv_cache import KvCache
 from splitserve.worker.kv_fetch import KvFetcher
 from splitserve.worker.kv_stream import KvStreamer
 from splitserve.worker.membership import Membership, Origin
-from splitserve.worker.peer_messages import KvAck, KvAppend, KvPayload, KvRead, KvReadReply
+from splitserve.worker.peer_messages import (
+    KvAck,
+    KvAppend,
+    KvPayload,
+    KvRead,
+    KvReadReply,
+)
 
 
 class KvReplica:
@@ -29,10 +36,10 @@ class KvReplica:
         match command:
             case CopyBlocks(copies=copies):
                 blocks = [block for copy in copies for block in (copy.source, copy.target.block)]
-                cache.schedule_change(blocks, lambda: cache.copy_blocks(copies))
+                cache.schedule_change(lambda: cache.copy_blocks(copies), blocks)
             case DropBlocks(blocks=dropped):
                 blocks = [block for block, _ in dropped]
-                cache.schedule_change(blocks, lambda: cache.drop_blocks(dropped))
+                cache.schedule_change(lambda: cache.drop_blocks(dropped), blocks)
             case FetchBlocks():
                 source = self._membership.peers.get(command.source)
                 self.fetcher.replace_queue(source, command.blocks, now)
@@ -45,18 +52,20 @@ class KvReplica:
         now: float,
     ) -> None:
         match message:
-            case KvAppend():
+            case KvAppend() if self.cache.is_well_formed(message.payload):
                 if message.ack_offset:
                     self._effects.send_to_peer(sender.worker_id, KvAck(message.ack_offset))
                 self._schedule_write(message.payload, origin)
             case KvAck():
                 self.streamer.handle_ack(sender, message.ack_offset, now)
-            case KvRead():
+            case KvRead() if count_range_tokens(message.ranges, self.cache.layout.block_size) >= 0:
                 token_limit = min(message.token_limit, self.cache.count_tokens(MAX_REQUEST_BYTES))
-                payload, finished_count = self.cache.read_payload(message.ranges, token_limit)
+                payload, finished_count = self.cache.read_payload(
+                    message.ranges, max(token_limit, 0)
+                )
                 reply = KvReadReply(message.read_id, payload, finished_count, now)
                 self._effects.send_to_peer(sender.worker_id, reply)
-            case KvReadReply():
+            case KvReadReply() if self.cache.is_well_formed(message.payload):
                 self._schedule_write(message.payload, origin)
                 self.fetcher.handle_reply(message, now)
 
@@ -70,6 +79,5 @@ class KvReplica:
             if self._membership.find_sender(origin):  # It may be fenced while the write waits.
                 self.cache.write_payload(payload)
 
-        blocks = [kv_range.block for kv_range in payload.ranges]
-        blocks += [header.block for header in payload.headers]
-        self.cache.schedule_change(blocks, write_payload)
+        reset_blocks = [header.block for header in payload.headers]
+        self.cache.schedule_change(write_payload, reset_blocks, payload.ranges)

@@ -11,7 +11,7 @@ from splitserve.tensor.device import Batch, DeviceError
 from splitserve.worker.interface import Effects, RunResult
 from splitserve.worker.membership import Membership, Origin
 from splitserve.worker.replica import KvReplica
-from splitserve.worker.step_plan import StepPlan, StepRejectedError, count_rows, plan_step
+from splitserve.worker.step_plan import StepPlan, StepRejectedError, plan_step
 
 MAX_WAITING_STEPS = 256
 MAX_SUBMITTED_STEPS = 2  # With the next step already checked, the device never waits for the core.
@@ -82,12 +82,12 @@ class StepQueue:
             self._reject_step(step, f"block {plan.damaged_blocks[0]} was damaged", states)
         elif replica is current_replica and self._membership.is_step_allowed(step, origin):
             self._forward_step(step, plan, result.outputs)
-            replica.cache.commit_step(plan)
+            new_ranges, token_count = replica.cache.commit_step(plan)
             self._finished.append((step.step_id, len(plan.batch.positions), result.duration_s, now))
             self.step_count += 1
             self.overrun_count += result.is_overrun
             replica.cache.unpin_blocks(plan)
-            replica.streamer.append_ranges(plan.new_ranges, now)
+            replica.streamer.append_ranges(new_ranges, token_count, now)
             return
         else:
             replica.cache.discard_step(plan)
@@ -101,7 +101,8 @@ class StepQueue:
         """Return the microseconds and the row count of the step on the device, or zeros."""
         if not self._submitted:
             return 0, 0
-        return _to_microseconds(now - self._running_since), count_rows(self._submitted[0].step)
+        row_count = len(self._submitted[0].plan.batch.positions)
+        return _to_microseconds(now - self._running_since), row_count
 
     def pop_finished_steps(self, now: float) -> list[FinishedStep]:
         steps = [

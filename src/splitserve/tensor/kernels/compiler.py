@@ -2,7 +2,7 @@
 
 import contextlib
 import enum
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, TypeAlias, TypeVar, cast
 
@@ -132,13 +132,19 @@ def compile_entry_point(function: Callable[..., int]) -> Any:
     """Return `function` as a C function of int64 values, from the cache if possible."""
     # Numba invalidates an entry only if the function's own file changes, not a callee's file.
     # It names the entry after the function, so a digest in that name covers every file.
-    name = function.__qualname__ = f"{function.__name__}_{_SOURCE_DIGEST}"
+    function.__qualname__ = f"{function.__name__}_{_SOURCE_DIGEST}"
     signature = types.int64(*[types.int64] * function.__code__.co_argcount)
-    cache_directory = Path(FunctionCache(function).cache_path)
+    with lock_compilation(function):
+        return numba.cfunc(signature, cache=True, error_model="numpy")(function)
+
+
+@contextlib.contextmanager
+def lock_compilation(function: Callable[..., Any]) -> Iterator[None]:
+    """Let workers that start together compile `function` once, and the others load the result."""
+    name, cache_directory = function.__qualname__, Path(FunctionCache(function).cache_path)
     with contextlib.ExitStack() as stack:
         if not any(cache_directory.glob(f"*{name}*.nbc")):
-            # Workers that start together compile once. The timeout covers a paused lock holder.
             lock = filelock.FileLock(cache_directory / f"{name}.lock", _COMPILE_LOCK_TIMEOUT_S)
-            with contextlib.suppress(filelock.Timeout):
+            with contextlib.suppress(filelock.Timeout):  # The lock's holder may be paused.
                 stack.enter_context(lock)
-        return numba.cfunc(signature, cache=True, error_model="numpy")(function)
+        yield
