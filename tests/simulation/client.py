@@ -36,6 +36,8 @@ class SimulatedClient(Process):
         self._numbers = itertools.count(1)
         self._channel = None
         self._build_command = None
+        self._known_tag = None
+        self._answered_channel = None
         self._history = []
         self._received, self._expected = [], []
         self._token_at = None
@@ -46,7 +48,11 @@ class SimulatedClient(Process):
         """Send the open command to the present leader, as a gateway does after a takeover."""
         if self._build_command:
             self._channel = next(self._numbers)
-            self._send_event(GatewayMessage(self._index, self._build_command(self._channel)))
+            command = self._build_command(self._channel)
+            if self._known_tag and isinstance(command, OpenSession | GetSession):
+                fields = self.request.session_id, self.request.tenant, True, self._known_tag
+                command = GetSession(self._channel, *fields)
+            self._send_event(GatewayMessage(self._index, command))
 
     def report_pause(self):
         """A gateway reports a pause by itself while it has no coordinator."""
@@ -66,8 +72,10 @@ class SimulatedClient(Process):
                 self._handle_refusal(item)
             elif isinstance(item, Accepted):
                 self._end_turn()
-            elif isinstance(item, SessionSnapshot):
-                known_count = len(self._received)
+            elif item.channel != self._answered_channel:  # The first reply starts at position 0.
+                if isinstance(item, SessionSnapshot):
+                    self._known_tag = item.tag
+                known_count, self._answered_channel = len(self._received), item.channel
                 check_promise(item.token_ids[:known_count] == self._received, "P2: lost tokens")
                 self._accept_tokens(item.token_ids[known_count:], len(item.token_ids), item)
             else:
@@ -92,7 +100,7 @@ class SimulatedClient(Process):
         self._send_command(command_type, self.request.session_id, self.request.tenant, *fields)
 
     def _close_channel(self):
-        self._channel = self._build_command = self._token_at = None
+        self._channel = self._build_command = self._token_at = self._known_tag = None
 
     def start_turn(self):
         rng = self._rng

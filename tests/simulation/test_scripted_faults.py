@@ -15,6 +15,7 @@ from splitserve.rpc.session_messages import (
     SessionRequest,
     SessionSnapshot,
     SessionUpdates,
+    Unsubscribe,
 )
 from splitserve.rpc.worker_messages import DropBlocks
 from splitserve.tensor.sampling import SamplingParams
@@ -99,9 +100,21 @@ def test_sessions_resume_one_after_another_when_all_kv_of_a_shard_is_lost():
     for _ in range(2000):
         world.engine.run_for(0.001)
         assert len(scheduler.steps) <= world.settings.pipeline_depth
+        assert world.leader.core.get_status().state != "healthy" or len(gateway.token_times) >= 2
     gaps_s = [end - start for start, end in itertools.pairwise(gateway.token_times.values())]
     assert len(gaps_s) == 2
     assert min(gaps_s) > 0.01  # One context takes a device at least 0.02 s.
+
+
+def test_session_stops_generating_when_its_last_subscriber_leaves():
+    world = create_world(copy_count=1)
+    gateway = RecordingGateway(world)
+    gateway.open_session(0)
+    while 0 not in gateway.replies:
+        world.engine.run_for(0.001)
+    gateway.send_command(Unsubscribe(0))
+    world.engine.run_for(2)
+    assert world.log.find_session("0").token_ids == []
 
 
 def test_lost_erasure_command_is_repeated():

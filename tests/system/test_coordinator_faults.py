@@ -51,6 +51,15 @@ def test_sessions_continue_while_only_the_standby_reaches_a_role(cluster, role):
         cluster.inject_fault("heal")
 
 
+def test_standby_does_not_take_over_when_the_workers_are_down(cluster):
+    coordinator = cluster.wait_for_state("healthy")["coordinator"]
+    for worker in ("worker-0", "worker-2"):
+        cluster.inject_fault("pause", worker)
+    cluster.wait_for_state("unavailable")
+    cluster.inject_fault("heal")
+    assert cluster.wait_for_state("healthy")["coordinator"] == coordinator
+
+
 def test_worker_and_coordinator_fail_together(cluster):
     with run_load(cluster) as load:
         coordinator = cluster.wait_for_state("healthy")["coordinator"]

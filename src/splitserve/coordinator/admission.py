@@ -3,14 +3,13 @@
 from collections import Counter
 from collections.abc import Collection, Iterable
 
-from splitserve.coordinator.clock import Clock
+from splitserve.coordinator.clock import TAKEOVER_GRACE_S, Clock
 from splitserve.coordinator.group import ReplicaGroup
 from splitserve.coordinator.prefix_index import PrefixMatch
 from splitserve.coordinator.sequence import Sequence
 from splitserve.coordinator.settings import Settings
 from splitserve.tokenlog.entries import StoredSession
 
-TAKEOVER_GRACE_S = 3.0  # Until then, a group without inventories is not yet an outage.
 LOAD_COST_TOKENS = 200  # The cached tokens worth giving up for a group with one sequence fewer.
 
 

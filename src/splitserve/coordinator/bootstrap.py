@@ -28,7 +28,9 @@ async def prepare_cluster_record(
     store: ModelStore,
     endpoint: Endpoint,
     hello: Hello,
+    problems: dict[str, str],
 ) -> ClusterRecord:
+    """Meanwhile, `problems` says why each worker that placement waits for is unusable."""
     model = store.model
     if stored_state:
         record = decode_cluster_record(stored_state)
@@ -40,7 +42,7 @@ async def prepare_cluster_record(
         if record.placement.topology == config.topology:
             record.merge_addresses(config.worker_addresses)
             return record
-    workers = await _survey_workers(config, store, endpoint, hello)
+    workers = await _survey_workers(config, store, endpoint, hello, problems)
     placement = plan_placement(
         config.topology, model.config.layer_count, store.measure_shard, workers
     )
@@ -53,10 +55,14 @@ async def prepare_cluster_record(
 
 
 async def _survey_workers(
-    config: CoordinatorConfig, store: ModelStore, endpoint: Endpoint, hello: Hello
+    config: CoordinatorConfig,
+    store: ModelStore,
+    endpoint: Endpoint,
+    hello: Hello,
+    problems: dict[str, str],
 ) -> list[WorkerMemory]:
     names = list(config.worker_addresses)[: config.topology.slot_count]
-    problems = dict.fromkeys(names, "it does not answer")
+    problems.update(dict.fromkeys(names, "it does not answer"))
     infos: dict[str, WorkerInfo] = {}
 
     async def fetch_info(name: str) -> None:
@@ -76,15 +82,15 @@ async def _survey_workers(
                     logger.info("waiting for %s: %s", name, problem)
                 problems[name] = problem
                 await asyncio.sleep(RETRY_INTERVAL_S)
+        del problems[name]
 
     try:
         async with asyncio.timeout(config.worker_timeout_s):
             await asyncio.gather(*map(survey_worker, names))
     except TimeoutError:
         details = (
-            f"{name} at {config.worker_addresses[name]} ({problems[name]})"
-            for name in names
-            if name not in infos
+            f"{name} at {config.worker_addresses[name]} ({problem})"
+            for name, problem in problems.items()
         )
         raise UserError(f"cannot use the worker {', '.join(details)}") from None
     names_by_incarnation: dict[int, str] = {}

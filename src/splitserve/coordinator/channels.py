@@ -30,6 +30,9 @@ class ChannelTable:
     def get_subscribers(self, tag: int) -> list[Channel]:
         return self._subscribers.get(tag, [])
 
+    def get_subscribed_tag(self, channel: Channel) -> int | None:
+        return self._subscribed_tags.get(channel)
+
     def add_subscriber(self, channel: Channel, tag: int) -> None:
         self._subscribed_tags[channel] = tag
         self._subscribers.setdefault(tag, []).append(channel)
@@ -52,6 +55,11 @@ class ChannelTable:
 
     def send_refusal(self, channel: Channel, code: RefusalCode, message: str) -> None:
         self.send_reply(channel, Refused(channel.number, code, message))
+
+    def send_update(self, channel: Channel, update: SessionUpdate) -> None:
+        """Like `send_reply`, but as a part of the gateway's next frame of updates."""
+        self.close_channel(channel)
+        self._updates.setdefault(channel.gateway_id, []).append(update)
 
     def publish_update(
         self,

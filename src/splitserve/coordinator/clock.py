@@ -2,6 +2,7 @@
 
 TICK_INTERVAL_S = 0.005
 MAX_ADVANCE_S = 3 * TICK_INTERVAL_S
+TAKEOVER_GRACE_S = 3.0  # Until then, workers that have not answered yet are not an outage.
 
 
 class Clock:

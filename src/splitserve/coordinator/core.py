@@ -185,7 +185,7 @@ class CoordinatorCore:
 
     def _handle_gateway_message(self, channel: Channel, message: ChannelMessage) -> None:
         if isinstance(message, Unsubscribe):
-            self.sessions.channels.close_channel(channel)
+            self.sessions.close_channel(channel)
         elif isinstance(message, ChangeWorker):
             send_reply = partial(self._effects.send_to_gateway, channel.gateway_id)
             try:

@@ -38,6 +38,8 @@ logger = logging.getLogger(__name__)
 
 # After a disconnection, long enough for fresh reports, which save recomputing tokens.
 REROUTE_DELAY_S = 0.004
+# Early enough for a standby to take over before the workers count as down and sessions are refused.
+UNREACHABLE_TIMEOUT_S = 0.4
 
 
 class ReplicaGroup:
@@ -106,6 +108,11 @@ class ReplicaGroup:
         self.scheduler.abandon_worker(worker_id)
         self._update_routes(REROUTE_DELAY_S)
 
+    def is_reachable(self, worker_id: int) -> bool:
+        if not self.replicas[worker_id].has_inventory:  # It can take long to send.
+            return not self.detector.is_silent(worker_id)
+        return self.detector.workers[worker_id].get_silence(self._clock.now) < UNREACHABLE_TIMEOUT_S
+
     def fence_replica(self, worker_id: int) -> None:
         self.replicas.pop(worker_id, None)
         self.disconnect_replica(worker_id)
@@ -121,6 +128,11 @@ class ReplicaGroup:
     def remove_sequence(self, sequence: Sequence) -> None:
         self.scheduler.remove_sequence(sequence)
         self.blocks.release_sequence(sequence)
+
+    def count_rebuilding_sequences(self) -> int:
+        """Return how many answers are interrupted until their KV is recomputed."""
+        scheduler = self.scheduler
+        return sum(scheduler.is_prefilling(item) for item in scheduler.cursors if item.position)
 
     # Events
 

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from splitserve.coordinator.blob_sources import list_blob_sources
-from splitserve.coordinator.clock import Clock
+from splitserve.coordinator.clock import TAKEOVER_GRACE_S, Clock
 from splitserve.coordinator.cluster_state import (
     ClusterRecord,
     WorkerMode,
@@ -159,6 +159,12 @@ class Membership:
         worker = self.workers.get(worker_id)
         slot = worker.member_slot if worker and worker.graph else None
         return self._groups[slot.group] if slot else None
+
+    def is_reachable(self, worker: Worker) -> bool:
+        if group := self.get_group(worker.worker_id):
+            return group.is_reachable(worker.worker_id)
+        is_first_attempt = not worker.incarnation and self._clock.now < TAKEOVER_GRACE_S
+        return worker.disconnection is None or is_first_attempt
 
     def is_current(self, event: WorkerMessage) -> bool:
         worker = self.workers[event.worker_id]

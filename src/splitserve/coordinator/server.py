@@ -15,6 +15,7 @@ from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.session_messages import Announcement, ClusterStatus, FromGateway
 from splitserve.tokenlog.election import win_election
 from splitserve.tokenlog.etcd import EtcdClient
+from splitserve.tokenlog.prefetch import PromptPrefetcher
 from splitserve.tokenlog.transaction import LeadershipLostError
 
 logger = logging.getLogger(__name__)
@@ -57,13 +58,20 @@ class CoordinatorServer:
 
     async def _serve_term(self, etcd: EtcdClient) -> None:
         logger.info("standing by")
-        leadership = await win_election(
-            etcd, self._config.cluster_name, self._config.name, self._preemption.should_preempt
-        )
+        prefetcher = PromptPrefetcher(etcd, self._config.cluster_name)
+        async with asyncio.TaskGroup() as tasks:
+            prefetching = tasks.create_task(prefetcher.run())
+            leadership = await win_election(
+                etcd, self._config.cluster_name, self._config.name, self._preemption.should_preempt
+            )
+            prefetching.cancel()
         logger.info("elected at epoch %d", leadership.epoch)
         self._endpoint.epoch = leadership.epoch
         self._store.sent_bytes = 0
-        self._term = Term(self._config, self._store, etcd, leadership, self._gateways)
+        self._term = Term(
+            self._config, self._store, etcd, leadership, self._gateways, prefetcher.chunks
+        )
+        prefetcher.chunks.clear()
         try:
             await self._term.run()
         except* LeadershipLostError:
@@ -72,6 +80,7 @@ class CoordinatorServer:
             raise
         except* Exception:
             logger.exception("resigning after an internal error")
+        self._term = None
         self._preemption.record_term_end()
 
     def _dispatch_event(self, event: Event) -> None:
@@ -93,6 +102,7 @@ class CoordinatorServer:
             self._tokenizer_fingerprint,
             self._config.topology.context_length,
             self._get_status(),
+            self._term.describe_startup_problem() if self._term else None,
         )
 
     async def _send_announcements(self) -> None:

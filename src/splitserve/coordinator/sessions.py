@@ -23,6 +23,7 @@ from splitserve.rpc.session_messages import (
     OpenSession,
     SessionCommand,
     SessionSnapshot,
+    SessionUpdate,
 )
 from splitserve.tokenlog.entries import (
     SessionDeleted,
@@ -32,7 +33,7 @@ from splitserve.tokenlog.entries import (
     TokenAppended,
 )
 
-DETACH_TIMEOUT_S = 1.0  # A session generates this long without a subscriber.
+DETACH_TIMEOUT_S = 1.0  # A session stays loaded this long without a subscriber.
 PAUSE_TIMEOUT_S = 3.0  # An answer that waits this long for KV or capacity is reported as paused.
 
 
@@ -86,6 +87,13 @@ class SessionTable:
             self._effects.load_session(session_id)
         self._serve_request(channel, session_id)
 
+    def close_channel(self, channel: Channel) -> None:
+        """Stop at once: a gateway also subscribes for requests that it then rejects."""
+        tag = self.channels.get_subscribed_tag(channel)
+        self.channels.close_channel(channel)
+        if tag in self._sessions_by_tag and not self._is_attached(self._sessions_by_tag[tag]):
+            self._stop_generating(self._sessions_by_tag[tag])
+
     def handle_load(self, session_id: str, stored: StoredSession | None) -> None:
         if stored:
             sequence = Sequence(stored.tag, stored.request, stored.token_ids)
@@ -103,8 +111,8 @@ class SessionTable:
 
     def review_sessions(self) -> None:
         """Report pauses, unload sessions without a client and refuse what the log cannot take."""
-        for tag, session in list(self._sessions_by_tag.items()):
-            if session.snapshot_count or self.channels.get_subscribers(tag):
+        for session in list(self._sessions_by_tag.values()):
+            if self._is_attached(session):
                 session.attached_at = self._clock.now
                 if (pause_reason := self._find_pause_reason(session)) != session.pause_reason:
                     session.pause_reason = pause_reason
@@ -117,6 +125,9 @@ class SessionTable:
             for channel, command in list(self.channels.requests.items()):
                 if not (isinstance(command, GetSession) and command.subscribe):
                     self.channels.send_refusal(channel, "redundancy_exhausted", LOG_OUTAGE)
+
+    def _is_attached(self, session: Session) -> bool:
+        return bool(session.snapshot_count or self.channels.get_subscribers(session.committed.tag))
 
     def _release_requests(self, session_id: str) -> None:
         for channel in self._held_requests.pop(session_id):
@@ -223,18 +234,23 @@ class SessionTable:
     def _queue_snapshot(self, channel: Channel, session: Session, *, subscribe: bool) -> None:
         def send_snapshot() -> None:
             session.snapshot_count -= 1
-            if channel not in self.channels.requests:
+            if (command := self.channels.requests.get(channel)) is None:
                 return
             stored = session.committed
-            snapshot = SessionSnapshot(
-                channel.number,
-                stored.request,
-                list(stored.token_ids),
-                stored.cached_token_count,
+            token_ids = list(stored.token_ids)
+            reasons = (
                 stored.finish_reason,
                 None if stored.finish_reason else self._find_pause_reason(session),
             )
-            self.channels.send_reply(channel, snapshot)
+            if isinstance(command, GetSession) and command.known_tag == stored.tag:
+                update = SessionUpdate(channel.number, len(token_ids), token_ids, *reasons)
+                self.channels.send_update(channel, update)
+            else:
+                request, cached_count = stored.request, stored.cached_token_count
+                snapshot = SessionSnapshot(
+                    channel.number, request, token_ids, cached_count, *reasons, stored.tag
+                )
+                self.channels.send_reply(channel, snapshot)
             if subscribe and not stored.finish_reason:
                 self.channels.add_subscriber(channel, stored.tag)
 

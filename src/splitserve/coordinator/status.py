@@ -13,8 +13,7 @@ def describe_worker(membership: Membership, worker: Worker) -> WorkerStatus:
     group = membership.get_group(worker.worker_id)
     lag_tokens = group.replicas[worker.worker_id].lag_tokens if group else 0
     state, detail = _get_state(worker, group)
-    is_silent = group is not None and group.detector.is_silent(worker.worker_id)
-    is_reachable = not is_silent and (worker.disconnection is None or state == "refused")
+    is_reachable = state == "refused" or membership.is_reachable(worker)
     record = worker.record
     return WorkerStatus(record.name, record.address, state, detail, lag_tokens, is_reachable)
 
@@ -47,6 +46,8 @@ def find_degradations(membership: Membership, groups: list[ReplicaGroup]) -> Ite
         elif slot not in protected_slots:
             status = describe_worker(membership, holders[slot])
             yield f"{status.name} is {status.state}"
+    if rebuilding_count := sum(group.count_rebuilding_sequences() for group in groups):
+        yield f"the KV of {rebuilding_count} sessions is being rebuilt"
     for group in groups:
         for link, state in group.detector.links.items():
             if state.verdict.health:

@@ -34,13 +34,15 @@ class Term:
         etcd: EtcdClient,
         leadership: Leadership,
         gateways: GatewayServer,
+        prefetched_chunks: dict[bytes, bytes],
     ) -> None:
         self.core: CoordinatorCore | None = None  # Set only while the term serves.
         self._config = config
         self._store = store
         self._leadership = leadership
         self._gateways = gateways
-        self._log = TokenLog(etcd, leadership, self, config.retention_s)
+        self._log = TokenLog(etcd, leadership, self, config.retention_s, prefetched_chunks)
+        self._worker_problems: dict[str, str] = {}
         self._endpoint = Endpoint(FromWorker, config.credentials)
         self._workers: dict[int, WorkerClient] = {}
         self._requested_session_ids: list[str] = []
@@ -54,7 +56,12 @@ class Term:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._run_log())
             record = await prepare_cluster_record(
-                leadership.cluster_state, config, store, self._endpoint, hello
+                leadership.cluster_state,
+                config,
+                store,
+                self._endpoint,
+                hello,
+                self._worker_problems,
             )
             shards = store.build_shards(record.placement)
             self._context = ClientContext(
@@ -70,6 +77,10 @@ class Term:
                 await self._failure
             finally:
                 self.core = None
+
+    def describe_startup_problem(self) -> str | None:
+        details = [f"{name} ({problem})" for name, problem in self._worker_problems.items()]
+        return f"waiting for the worker {', '.join(details)}" if details else None
 
     def dispatch_event(self, event: events.Event) -> None:
         if self.core is None:

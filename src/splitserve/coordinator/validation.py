@@ -64,4 +64,8 @@ def validate_worker_event(
 
 
 def _are_token_ids(data: bytes, limits: ModelLimits) -> bool:
-    return len(data) % 4 == 0 and max(memoryview(data).cast("I"), default=0) < limits.vocab_size
+    if len(data) % 4:
+        return False
+    if len(data) > 512:  # NumPy has a higher fixed cost, and a far lower one per token.
+        return int(np.frombuffer(data, np.uint32).max()) < limits.vocab_size
+    return max(memoryview(data).cast("I"), default=0) < limits.vocab_size

@@ -106,6 +106,8 @@ class CoordinatorPool:
             return None
         message = f"no coordinator is active ({len(self._peers)} reachable)"
         for announcement in (peer.announcement for peer in self._peers.values()):
+            if announcement.startup_problem:
+                message = f"{announcement.name} is {announcement.startup_problem}"
             if announcement.status is None:
                 continue
             if announcement.model_fingerprint != self._model_fingerprint:
@@ -182,8 +184,8 @@ class CoordinatorPool:
     def _report_outage(self) -> None:
         """Tell the standbys what the active coordinator cannot reach, in case they can."""
         if status := self.get_status():
-            addresses = [worker.address for worker in status.workers if not worker.is_reachable]
-            is_cut_off = status.state == "unavailable" and bool(addresses)
+            addresses = _list_unreachable_workers(status)
+            is_cut_off = bool(addresses)
         else:
             addresses, is_cut_off = [], len(self._peers) < self._coordinator_count
         for connection, peer in self._peers.items():
@@ -253,6 +255,17 @@ class Command(Exchange):
         self._pool.close_exchange(self, unsubscribe=False)
         if not self._result.cancelled():
             self._result.set_result(result)
+
+
+def _list_unreachable_workers(status: ClusterStatus) -> list[str]:
+    """Return their addresses, or none while some group has a reachable copy of every shard."""
+    addresses = {w.name: w.address for w in status.workers if not w.is_reachable}
+    if status.state == "unavailable":  # A reachable copy may be unfit to serve.
+        return list(addresses.values())
+    shards = [shard for shard in status.shards if addresses.keys() >= set(shard.workers)]
+    if {shard.group for shard in shards} != {shard.group for shard in status.shards}:
+        return []
+    return [addresses[name] for shard in shards for name in shard.workers]
 
 
 def _is_hold_expired(outage: ApiError, held_s: float) -> bool:

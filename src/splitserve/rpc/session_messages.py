@@ -56,6 +56,9 @@ class GetSession(Message):
     session_id: str
     tenant: str
     subscribe: bool
+    # If this is the session's tag, a `SessionUpdate` from position 0 replaces the snapshot, so
+    # that a takeover does not send every prompt back to the gateways.
+    known_tag: int = 0
 
 
 class FinishSession(Message):
@@ -116,6 +119,7 @@ class SessionSnapshot(Message):
     cached_token_count: int  # Prompt tokens found in the prefix cache.
     finish_reason: FinishReason | None
     pause_reason: str | None
+    tag: int = 0  # Unlike the session id, it is never reused.
 
 
 class SessionUpdate(msgspec.Struct, array_like=True, gc=False):
@@ -179,6 +183,7 @@ class Announcement(Message):
     model_fingerprint: str
     context_length: int
     status: ClusterStatus | None  # None from a standby.
+    startup_problem: str | None = None  # Why an elected coordinator has no `status` yet.
 
 
 SessionCommand = OpenSession | GetSession | FinishSession | DeleteSession

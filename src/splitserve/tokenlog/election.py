@@ -14,7 +14,7 @@ from splitserve.tokenlog.records import LeaderRecord, StateRecord, decode_record
 from splitserve.tokenlog.transaction import FencedTransaction, LeadershipLostError
 
 TAKEOVER_TIMEOUT_S = 0.7
-POLL_INTERVAL_S = 0.05
+POLL_INTERVAL_S = 0.025
 # A longer interval between two polls means that etcd or this process stalled. The leader may have
 # been unable to write meanwhile, so the excess does not count towards the timeout.
 MAX_COUNTED_INTERVAL_S = 0.15

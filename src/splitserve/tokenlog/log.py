@@ -34,6 +34,8 @@ MIN_COMMIT_INTERVAL_S = 0.01
 HEARTBEAT_INTERVAL_S = 0.1
 # After a load, a session cannot expire for this long, so that the listener can register it first.
 LOAD_GRACE_PERIOD_S = 1.0
+# The loads after an election share most of their chunks. Later ones are too rare for a cache.
+CHUNK_CACHE_DURATION_S = 20.0
 # These bound the decoding work that can fall into one iteration of the event loop.
 READ_GROUP_SIZE = 32
 MAX_CONCURRENT_READS = 4
@@ -56,7 +58,12 @@ class LogListener(Protocol):
 
 class TokenLog:
     def __init__(
-        self, client: EtcdClient, leadership: Leadership, listener: LogListener, retention_s: float
+        self,
+        client: EtcdClient,
+        leadership: Leadership,
+        listener: LogListener,
+        retention_s: float,
+        prefetched_chunks: dict[bytes, bytes] | None = None,
     ) -> None:
         self._client = client
         self._keys = leadership.keys
@@ -64,6 +71,7 @@ class TokenLog:
         self._catalog = Catalog(retention_s)
         self._writer = LogWriter(self._keys, leadership.record, self._catalog)
         self._revision = leadership.revision  # Of the last commit. It matches the writer's tail.
+        self._chunk_cache: dict[bytes, bytes] | None = dict(prefetched_chunks or {})
         self._committed_entry_count = 0
         self._expiring_tags: Sequence[int] = ()
         self._load_counts: Counter[int] = Counter()
@@ -84,6 +92,7 @@ class TokenLog:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self._recover_state())
                 group.create_task(self._look_up_queued_tags())
+                group.create_task(self._expire_chunk_cache())
                 while True:
                     await self._commit_batch()
         except ExceptionGroup as errors:
@@ -158,6 +167,10 @@ class TokenLog:
             async for item in self._scan_prefix(prefix, SCAN_PAGE_SIZE, keys_only=True):
                 self._catalog.record_stored_chunk(parse_key_suffix(item.key))
 
+    async def _expire_chunk_cache(self) -> None:
+        await asyncio.sleep(CHUNK_CACHE_DURATION_S)
+        self._chunk_cache = None
+
     async def _look_up_queued_tags(self) -> NoReturn:
         """Unblock the queue when an entry's session is one that the scan has not reached."""
         while True:
@@ -225,7 +238,8 @@ class TokenLog:
             selection["key"] = page[-1].key + b"\0"
 
     def _create_reader(self) -> SnapshotReader:
-        return SnapshotReader(self._client, self._keys, self._revision)
+        chunks = {} if self._chunk_cache is None else self._chunk_cache
+        return SnapshotReader(self._client, self._keys, self._revision, chunks)
 
     def _is_loaded(self, tag: int) -> bool:
         return tag in self._load_counts or self._listener.is_session_loaded(tag)

@@ -53,7 +53,11 @@ def skip_damaged_session() -> Iterator[None]:
 
 
 class SnapshotReader:
-    def __init__(self, client: EtcdClient, keys: KeySpace, revision: int) -> None:
+    def __init__(
+        self, client: EtcdClient, keys: KeySpace, revision: int, chunks: dict[bytes, bytes]
+    ) -> None:
+        """`chunks` caches the content of prompt chunks by key. The reader adds to it."""
+        self._chunks = chunks
         self._client = client
         self._keys = keys
         self._options = {"revision": revision, "serializable": True}
@@ -92,11 +96,8 @@ class SnapshotReader:
         results = await self.read_ranges(
             select_prefix(self._keys.get_session_prefix(tag)) for tag in indexes
         )
-        chunk_keys = {
-            tag: [self._keys.get_chunk_key(digest) for digest in index.split_digests()]
-            for tag, index in indexes.items()
-        }
-        chunks = await self._read_chunks(list(set().union(*chunk_keys.values())))
+        chunk_keys, chunks = self.list_chunk_keys(indexes), self._chunks
+        await self.read_chunks(set().union(*chunk_keys.values()))
         sessions = []
         for tag, items in zip(indexes, results, strict=True):
             if all(key in chunks for key in chunk_keys[tag]):
@@ -105,16 +106,21 @@ class SnapshotReader:
                     sessions.append(self._assemble_session(tag, prompt, items, tail.get(tag)))
         return sessions
 
-    async def _read_chunks(self, keys: Sequence[bytes]) -> dict[bytes, bytes]:
-        """Return the content of each intact chunk by key."""
-        chunks = {}
-        for group in split_sequence(keys, MAX_OPERATION_COUNT):
+    def list_chunk_keys(self, indexes: Mapping[int, IndexRecord]) -> dict[int, list[bytes]]:
+        return {
+            tag: [self._keys.get_chunk_key(digest) for digest in index.split_digests()]
+            for tag, index in indexes.items()
+        }
+
+    async def read_chunks(self, keys: set[bytes]) -> None:
+        """Add each intact chunk to the cache."""
+        missing_keys = [key for key in keys if key not in self._chunks]
+        for group in split_sequence(missing_keys, MAX_OPERATION_COUNT):
             results = await self.read_ranges(map(select_key, group))
             for key, items in zip(group, results, strict=True):
                 with skip_damaged_session():
                     record = decode_record(key, _get_first_value(key, items), ChunkRecord)
-                    chunks[key] = unpack_chunk(record)
-        return chunks
+                    self._chunks[key] = unpack_chunk(record)
 
     def _assemble_session(
         self, tag: int, prompt: bytes, items: list[KeyValue], tail: Segment | None
