@@ -42,7 +42,9 @@ class CappedNetwork(Network):
     def __init__(self, engine, rng, overhead_s):
         super().__init__(engine, rng)
         self._overhead_s = overhead_s
+        self._jitter_rng = random.Random(0)
         self._idle_at = defaultdict(float)
+        self._arrivals = defaultdict(float)
 
     def send_message(self, sender, receiver, callback, *arguments):
         message = next(item for item in arguments if isinstance(item, msgspec.Struct))
@@ -51,7 +53,12 @@ class CappedNetwork(Network):
 
         def enter_receiver():
             wait_s = self._reserve_link(receiver, "in", duration_s)
-            receiver.call_later(wait_s + duration_s + self._overhead_s, callback, *arguments)
+            # Measured delays have a long tail, with a mean of 1.3 times their median.
+            overhead_s = self._overhead_s * self._jitter_rng.lognormvariate(-0.25, 0.7)
+            arrival = self.engine.now + wait_s + duration_s + overhead_s
+            self._arrivals[sender, receiver] = max(arrival, self._arrivals[sender, receiver] + 1e-6)
+            delay_s = self._arrivals[sender, receiver] - self.engine.now
+            receiver.call_later(delay_s, callback, *arguments)
 
         self.engine.call_later(self._reserve_link(sender, "out", duration_s), enter_receiver)
 
@@ -169,7 +176,7 @@ def run_model(seed, overhead_s, fault, settings):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("--overhead-ms", type=float, default=0.5, help="Added to each message.")
+    parser.add_argument("--overhead-ms", type=float, default=0.5, help="Mean per message.")
     parser.add_argument("--fault", choices=["pause", "disconnect"], default="pause")
     parser.add_argument("--pipeline-depth", type=int)
     parser.add_argument("--replication", type=Replication, default=Replication.STREAM)

@@ -10,7 +10,7 @@ from splitserve.coordinator.clock import Clock, IntervalTimer
 from splitserve.rpc.worker_messages import Report
 
 ADJUSTMENT_INTERVAL_S = 0.5
-TARGET_UTILIZATION = 0.85  # With jitter, queues grow long before a device is always busy.
+TARGET_UTILIZATION = 0.92  # With jitter, queues grow long before a device is always busy.
 MAX_GROWTH = 1.15
 MIN_DEPTH_PER_SHARD = 4 / 3  # One step per device, and a third more for the links.
 MAX_DEPTH_PER_SHARD = 2
