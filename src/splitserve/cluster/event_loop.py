@@ -13,7 +13,8 @@ _PR_SET_TIMERSLACK = 29
 
 
 class EventLoop:
-    def __init__(self) -> None:
+    def __init__(self, *, is_polling: bool = False) -> None:
+        self._is_polling = is_polling  # While a timer is set. Waking a core takes about 0.1 ms.
         self._epoll = select.epoll()
         self._handlers: dict[int, Callable[[], None]] = {}
         self._pending_events: dict[int, int] = {}
@@ -54,6 +55,8 @@ class EventLoop:
     def _wait_for_events(self) -> list[tuple[int, int]]:
         if not self._timers:
             return self._epoll.poll()
+        if self._is_polling:
+            return self._epoll.poll(0)
         # epoll_wait takes milliseconds. select takes microseconds, and can wait on the epoll set.
         timeout_s = max(self._timers[0][0] - time.monotonic(), 0)
         readable, _, _ = select.select([self._epoll], [], [], timeout_s)

@@ -15,6 +15,7 @@ from typing import Any, NoReturn
 import aiohttp
 
 from splitserve.cluster.acceptor import Route
+from splitserve.cluster.affinity import CorePlan, plan_cores, use_cores
 from splitserve.cluster.directory import lock_directory, prepare_directory, write_json
 from splitserve.cluster.injector import FaultInjector
 from splitserve.cluster.network import Network
@@ -34,7 +35,10 @@ _PROGRESS_INTERVAL_S = 10.0
 _STATUS_TIMEOUT_S = 2.0
 _LOG_TAIL_LINES = 20
 _WARM_UP_NAME = "kernel-compiler"
-_WARM_UP_CODE = "from splitserve.tensor.cpu import CpuDevice; CpuDevice(2**26, 1).run_self_test()"
+_WARM_UP_CODE = (
+    "import splitserve.worker.block_rules; from splitserve.tensor.cpu import CpuDevice; "
+    "CpuDevice(2**26, 1).run_self_test()"
+)
 
 
 class Launcher:
@@ -45,6 +49,7 @@ class Launcher:
         self._topology = topology
         self._processes = processes
         self._network = network
+        self._cores = _plan_cores(topology)
         self._indices = {node.name: index for index, node in enumerate(topology.nodes)}
         self._pids: dict[str, int] = {}  # A node that has exited keeps its last pid.
         self._api_key = next(iter(topology.settings.api_key or []), None)
@@ -95,7 +100,8 @@ class Launcher:
         log_file = self._paths.get_log_file(name)
         log_file.parent.mkdir(mode=0o700, exist_ok=True)
         environment = build_environment(self._topology.settings)
-        return self._processes.start_process(name, command, environment, log_file)
+        with use_cores(self._cores.workers.get(name, self._cores.shared)):
+            return self._processes.start_process(name, command, environment, log_file)
 
     async def _start_nodes(self) -> None:
         logger.info("starting %d nodes in %s", len(self._indices), self._paths.root)
@@ -205,6 +211,15 @@ def open_launcher(directory: Path, options: ClusterOptions) -> Iterator[Launcher
             yield Launcher(paths, topology, processes, network)
 
 
+def _plan_cores(topology: Topology) -> CorePlan:
+    """Divide the cores only for capped links, so that other clusters can share a machine."""
+    cores, settings = sorted(os.sched_getaffinity(0)), topology.settings
+    if not settings.link_bits_per_second:
+        return CorePlan(cores)
+    worker_names = [node.name for node in topology.get_nodes("worker")]
+    return plan_cores(cores, worker_names, settings.threads)
+
+
 def _start_network(topology: Topology, reservations: PortReservations) -> Network:
     routes = [
         Route(reservations.sockets[port.advertised], index, port.listen)
@@ -212,6 +227,8 @@ def _start_network(topology: Topology, reservations: PortReservations) -> Networ
         for port in node.ports
         if port.advertised != port.listen
     ]
+    if relay_cores := _plan_cores(topology).relays:
+        return Network(len(topology.nodes), routes, len(relay_cores), relay_cores)
     # Queueing inside a relay would distort the timing of capped links, so they get more relays.
     cores_per_relay = 4 if topology.settings.link_bits_per_second else 8
     relay_count = min(max(count_cores() // cores_per_relay, 1), len(topology.nodes))

@@ -17,15 +17,27 @@ _LISTEN_BACKLOG = 1024
 
 
 class Network:
-    """The proxy is one acceptor process and `relay_count` relay processes."""
+    """The proxy is one acceptor process and `relay_count` relay processes.
 
-    def __init__(self, node_count: int, routes: Sequence[Route], relay_count: int) -> None:
+    A relay with its own core in `relay_cores` polls while it holds data, and so delivers on time.
+    """
+
+    def __init__(
+        self,
+        node_count: int,
+        routes: Sequence[Route],
+        relay_count: int,
+        relay_cores: Sequence[int] = (),
+    ) -> None:
         self._node_count = node_count
         self._links = LinkState(os.memfd_create("splitserve-links"), node_count)
         self._channels: dict[subprocess.Popen[bytes], socket.socket] = {}
         for route in routes:
             route.listener.listen(_LISTEN_BACKLOG)
-        relays = [self._start_process("relay").fileno() for _ in range(relay_count)]
+        is_polling = bool(relay_cores)
+        relays = [self._start_process("relay", [is_polling]).fileno() for _ in range(relay_count)]
+        for process, core in zip(self._channels, relay_cores, strict=False):
+            os.sched_setaffinity(process.pid, [core])
         listeners = [route.listener.fileno() for route in routes]
         rows = [(route.listener.fileno(), route.node, route.target_port) for route in routes]
         self._start_process("acceptor", arguments=[relays, rows], descriptors=relays + listeners)

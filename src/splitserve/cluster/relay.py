@@ -48,8 +48,8 @@ class Relay:
 
 
 def main() -> None:
-    state_descriptor, node_count = json.loads(sys.argv[1])
-    loop = EventLoop()
+    state_descriptor, node_count, is_polling = json.loads(sys.argv[1])
+    loop = EventLoop(is_polling=is_polling)
     Relay(loop, LinkState(state_descriptor, node_count), socket.socket(fileno=sys.stdin.fileno()))
     loop.run_forever()
 
