@@ -52,7 +52,7 @@ def start_target(options, *flags, may_resume=True):
     """A resumed cluster restores the preloaded contexts from its KV checkpoints."""
     with contextlib.ExitStack() as stack:
         directory = options.dir / f"{options.profile}-{options.workload}"
-        if not (may_resume and WORKLOADS[options.workload].is_preloaded):
+        if not may_resume:
             directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="splitserve-")))
         elif flags and not directory.exists():
             with start_cluster(directory, "--profile", options.profile):

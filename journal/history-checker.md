@@ -35,3 +35,35 @@ Against a mock server at 200 sessions and 4,600 tokens/s, the driver used about 
 Keeping each client's context in an `array` instead of a list cut the longest garbage collection
 under load from 5.9 to 2.2 ms of CPU time (one run each). The longest event-loop lag was 75 ms, on
 a host with a load average of up to 90 on 32 cores. All of these figures are rough.
+
+Against a mock at 400 sessions and 10,000 tokens/s, one process took 53 µs of CPU time per token (busy
+host). 50,000 tokens/s therefore need about three cores, so the load is divided among processes and the
+client stays on aiohttp. Removing its read timeout saved only 5 µs, so that stays too.
+
+## Time of the token check
+
+Checking the 7 million tokens of a 30-minute run took 10 minutes, because the reference generated each
+answer one row at a time. Prefixes were already reused within a client.
+
+| 512 tokens at position 7,000 of `roverlake` | CPU time, alternating on a busy host |
+|---|--:|
+| Generated one at a time | 766, 787, 842 ms |
+| Predicted in batches of 256 | 249, 235, 193 ms |
+
+The check now feeds the received tokens back in batches, and samples every row (teacher forcing). By
+induction, all predictions match exactly if the answer equals the generated one. This relies on kernels
+whose results do not depend on batching, which the cluster needs anyway. A defect in that property would
+show as a mismatch, because the cluster decodes one row per session.
+
+## Comparing settings on one preload
+
+Resuming a cluster restores its preloaded contexts from KV checkpoints, so `benchmarks.compare_settings`
+preloads once. Two things would have biased it:
+
+- With one seed, a later variant would find whole conversations in the prefix cache. With different
+  seeds, the loads would differ. Each variant instead adds its own offset to all new prompt tokens.
+- After a variant with replication, both copies hold every context, and `replay` would recompute only the
+  latest answers. It gets a new cluster and its own preload.
+
+Rates used to include the ramp-up and the drain, when fewer sessions run and each is faster. They now
+cover only the time at full load.

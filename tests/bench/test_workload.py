@@ -58,8 +58,9 @@ def test_trace_keeps_times_lengths_and_shared_blocks(tmp_path):
     trace = read_trace(path, speed=2, duration_s=4, context_length=2000)
     assert len(trace.requests) == 2
     planner = TracePlanner(trace, 1, 4096)
-    assert [planner.get_start_delay(index) for index in (0, 1)] == [0, 0.5]
-    first, second = (plan.request for index in (0, 1) for plan in planner.generate_plans(index))
+    indices = sorted((0, 1), key=planner.get_start_delay)
+    assert [planner.get_start_delay(index) for index in indices] == [0, 0.5]
+    first, second = (plan.request for index in indices for plan in planner.generate_plans(index))
     assert (len(first.new_token_ids), first.max_tokens) == (600, 5)
     assert first.new_token_ids[:512] == second.new_token_ids[:512]
     assert first.new_token_ids[512:] != second.new_token_ids[512:600]

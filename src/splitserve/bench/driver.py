@@ -181,7 +181,10 @@ async def run_workload(
     """`wait_for_processes` is a blocking barrier, passed before the ramp-up and the drain."""
     async with open_run(target, settings, vocab_size, history) as run:
         await asyncio.to_thread(wait_for_processes)
-        await asyncio.sleep(max(settings.unix_start_time - time.time(), 0))
+        if (delay_s := settings.unix_start_time - time.time()) > 0:
+            await asyncio.sleep(delay_s)
+        elif settings.unix_start_time:
+            logger.warning("the load starts %.1f s after --start-at", -delay_s)
         logger.info("running %d clients for %g s", len(run.clients), settings.duration_s)
         async with run.apply_load():
             if settings.faults is None or settings.part.index > 0:

@@ -62,6 +62,7 @@ def read_trace(path: Path, speed: float, duration_s: float, context_length: int)
     if not selected:
         raise UserError(f"--trace {path} has no request of at most {context_length} tokens")
     logger.info("%d of %d requests fit in %d tokens", len(selected), len(requests), context_length)
+    random.Random(0).shuffle(selected)  # So that each range of clients spans the whole replay.
     return Trace(path.name, selected)
 
 

@@ -29,7 +29,8 @@ def run_cluster(
     ] = None,
     profile: Annotated[str | None, Option(help="demo (default), roverlake or large-kv.")] = None,
     model: Annotated[
-        str | None, Option("--model", "-m", help="A checkpoint directory or a Hugging Face id.")
+        str | None,
+        Option("--model", "-m", help="A GGUF file, a checkpoint directory or a Hugging Face id."),
     ] = None,
     shards: Annotated[int | None, Option(min=1, help="Pipeline stages. Default: 6.")] = None,
     replicas: Annotated[

@@ -9,7 +9,9 @@ def run_demo(
     model: Annotated[
         str | None,
         typer.Option(
-            "--model", "-m", help="A checkpoint directory or a Hugging Face id. Default: synthetic."
+            "--model",
+            "-m",
+            help="A GGUF file, a checkpoint directory or a Hugging Face id. Default: synthetic.",
         ),
     ] = None,
 ) -> None:

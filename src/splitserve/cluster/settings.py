@@ -140,5 +140,5 @@ def adjust_settings(
 
 
 def _resolve_model_spec(spec: str) -> str:
-    """Make a model directory independent of the working directory."""
-    return str(Path(spec).resolve()) if Path(spec).exists() else spec
+    """Make a path absolute. A symbolic link stays, because its name may identify the format."""
+    return str(Path(spec).absolute()) if Path(spec).exists() else spec
