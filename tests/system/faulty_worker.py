@@ -1,22 +1,37 @@
 """A real worker with one defect: `faulty_worker.py DEFECT TRIGGER_FILE worker OPTIONS...`."""
 
+import asyncio
+import contextlib
+import os
 import resource
+import signal
 import sys
 import time
 from pathlib import Path
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from splitserve.cli.main import main
-from splitserve.rpc.worker_messages import Hello, Poll, StepResult
+from splitserve.rpc.connection import Connection, RemoteError
+from splitserve.rpc.frame import FrameKind, encode_frame
+from splitserve.rpc.worker_messages import Hello, Poll, SetTensor, Step, StepResult
 from splitserve.tensor.cpu import CpuDevice
+from splitserve.worker.membership import Membership
+from splitserve.worker.peer_messages import KvAppend, KvReadReply
+from splitserve.worker.peers import PeerLinks
 from splitserve.worker.server import WorkerServer
 
 
 def flip_lowest_bits(outputs):
     """Turn each token id into another valid one, or change each float32 by one ULP."""
     return (np.frombuffer(outputs, np.int32) ^ 1).tobytes()
+
+
+def flip_signs(data):
+    """Negate each float32, or every second float16."""
+    return (np.frombuffer(data, np.uint32) ^ np.uint32(2**31)).tobytes()
 
 
 def hang_device(trigger_file):
@@ -80,11 +95,90 @@ def replay_stale_results(trigger_file):
     WorkerServer.handle_message = handle_and_replay
 
 
+def reset_connection_mid_reply(trigger_file):
+    """Consume `trigger_file`, and close the connection before the last byte of a result."""
+    send_message = Connection.send_message
+
+    def send_or_reset(connection, message):
+        if isinstance(message, StepResult) and trigger_file.exists():
+            trigger_file.unlink()
+            sender, body = connection._sender, msgspec.msgpack.encode(message)
+            frame = encode_frame(FrameKind.MESSAGE, sender.epoch, sender.incarnation, 0, body)
+            connection._transport.write(frame[:-1])
+            asyncio.get_running_loop().call_later(0.01, connection.close)
+            connection._send_frame = lambda *arguments: None
+        else:
+            send_message(connection, message)
+
+    Connection.send_message = send_or_reset
+
+
+def send_stale_peer_data(trigger_file):
+    """Once `trigger_file` exists, alter and withhold activations and KV, and list them in the file.
+
+    SIGUSR1 closes the worker's port and incoming connections, so that a successor gets it fenced.
+    SIGUSR2 sends the withheld messages, and exits with code 0 once the peers have handled them.
+    """
+    withheld, tasks = [], []
+    send_message, listen = PeerLinks.send_message, WorkerServer.listen
+
+    def send_or_withhold(links, worker_id, message):
+        if not (isinstance(message, Step | KvAppend | KvReadReply) and trigger_file.exists()):
+            return send_message(links, worker_id, message)
+        if isinstance(message, Step):
+            altered = replace(message, inputs=flip_signs(message.inputs))
+        else:
+            payload = replace(message.payload, data=flip_signs(message.payload.data))
+            altered = replace(message, payload=payload)
+        withheld.append((worker_id, altered))
+        with trigger_file.open("a") as file:
+            print(f"{type(message).__name__} for worker-{worker_id}", file=file)
+        return True
+
+    async def send_withheld_messages(links):
+        receivers = {peer for peer, message in withheld if send_message(links, peer, message)}
+        for peer in receivers:
+            with contextlib.suppress(RemoteError):  # A peer handles messages in order.
+                await links.send_request(peer, SetTensor("", 0, b""))
+        os._exit(0 if receivers else 1)
+
+    async def listen_and_handle_signals(server, host, port):
+        def close_connections():
+            for closable in (listener, *server._requests):
+                closable.close()
+
+        def start_sending():
+            tasks.append(asyncio.create_task(send_withheld_messages(server._peers)))
+
+        listener = await listen(server, host, port)
+        asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, close_connections)
+        asyncio.get_running_loop().add_signal_handler(signal.SIGUSR2, start_sending)
+        return listener
+
+    PeerLinks.send_message = send_or_withhold
+    WorkerServer.listen = listen_and_handle_signals
+
+
+def remove_peer_fencing(trigger_file):
+    """Keep accepting every process that has ever been a member."""
+    find_sender, members = Membership.find_sender, {}
+
+    def find_present_or_former_sender(membership, origin):
+        if member := find_sender(membership, origin):
+            members[origin.incarnation] = member
+        return members.get(origin.incarnation)
+
+    Membership.find_sender = find_present_or_former_sender
+
+
 DEFECTS = {
     "hung-device": hang_device,
     "different-arithmetic": alter_arithmetic,
     "full-disk": fail_disk_writes,
     "stale-results": replay_stale_results,
+    "reset-mid-reply": reset_connection_mid_reply,
+    "stale-peer-data": send_stale_peer_data,
+    "no-peer-fencing": remove_peer_fencing,
 }
 
 if __name__ == "__main__":

@@ -34,6 +34,11 @@ def wait_until(predicate, description, timeout_s=WAIT_TIMEOUT_S):
     return result
 
 
+def get_faulty_program(defect, trigger_file):
+    """Return a `program` for `Cluster.start_node_copy`."""
+    return (sys.executable, Path(__file__).with_name("faulty_worker.py"), defect, trigger_file)
+
+
 def is_listening(address):
     with socket.socket() as connection:
         return connection.connect_ex(parse_address(address)) == 0
@@ -115,13 +120,17 @@ class Cluster:
 
         The worker's own port is unusable: its proxy relays only for the launcher's processes.
         """
-        self.inject_fault("kill", name)
         with contextlib.closing(PortReservations()) as reservations:
             port = reservations.reserve_free_port()
-            self._set_worker_address(name, f"127.0.0.1:{port}")
+            self.move_worker(name, port)
             yield port
             self._set_worker_address(name, self.list_nodes()[name]["address"])
         self.restart_worker(name)
+
+    def move_worker(self, name, port):
+        """Like `relocate_worker`, but permanently."""
+        self.inject_fault("kill", name)
+        self._set_worker_address(name, f"127.0.0.1:{port}")
 
     def _set_worker_address(self, name, address):
         path = f"/admin/workers/{name}"

@@ -33,7 +33,7 @@ def create_body(seed, prompt_length=300, max_tokens=None):
 def assert_reference_tokens(model, body, token_ids):
     """Check that `token_ids` is a non-empty prefix of the reference's output for `body`."""
     assert token_ids, "the session delivered no token"
-    expected = _load_reference(model).complete_request(body | {"max_tokens": len(token_ids)})
+    expected = _load_reference(model, 1).complete_request(body | {"max_tokens": len(token_ids)})
     assert token_ids == expected["token_ids"], f"wrong tokens for seed {body['seed']}"
 
 
@@ -58,8 +58,11 @@ class Stream:
     def resume_reading(self, **options):
         self._start_reader("GET", f"{self.path}/stream?after={len(self.token_ids)}", None, options)
 
-    def stop_reading(self):
+    def request_stop(self):
         self._is_stopping = True
+
+    def stop_reading(self):
+        self.request_stop()
         self._thread.join()
 
     def wait_for_position(self, position):
@@ -145,16 +148,34 @@ class Load:
 
     def stop_streams(self):
         for stream in self.streams:
+            stream.request_stop()
+        for stream in self.streams:
             stream.stop_reading()
+
+    @contextlib.contextmanager
+    def suspend_streams(self):
+        """Disconnect the clients, so that the cluster runs no step during the block."""
+
+        def is_idle():
+            scheduled_count = self._cluster.get_counter("scheduled_tokens")
+            time.sleep(1)
+            return self._cluster.get_counter("scheduled_tokens") == scheduled_count
+
+        self.stop_streams()
+        assert [stream.error for stream in self.streams if stream.error] == []
+        wait_until(is_idle, "no step is scheduled")
+        yield
+        for stream in self.streams:
+            stream.resume_reading()
 
 
 @contextlib.contextmanager
-def run_load(cluster, stream_count=6, prompt_length=300, max_stall_s=MAX_STALL_S):
+def run_load(cluster, stream_count=6, prompt_length=300, max_stall_s=MAX_STALL_S, max_tokens=None):
     """Stream sessions throughout the block. Then check that all continue and kept the promises."""
     load = Load(cluster)
     try:
         for seed in range(stream_count):
-            load.start_stream(create_body(seed, prompt_length))
+            load.start_stream(create_body(seed, prompt_length, max_tokens))
         for stream in load.streams:
             stream.wait_for_position(5)
             stream.exclude_prefill()  # No fault has been injected yet.

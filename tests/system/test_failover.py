@@ -44,6 +44,22 @@ def test_failover_sends_no_weights_and_recomputes_few_tokens(cluster):
     assert increase["recomputed_tokens"] <= MAX_RECOMPUTED_TOKENS
 
 
+def test_8000_token_sessions_fail_over_to_a_fresh_copy(cluster):
+    with run_load(cluster), run_load(cluster, stream_count=0, max_stall_s=math.inf) as long_load:
+        for seed in (501, 502):
+            stream = long_load.start_stream(create_body(seed, prompt_length=8000))
+            stream.wait_for_position(5)
+            stream.stop_reading()  # It would reach the context limit before the failover.
+        cluster.restart_worker("worker-0", "wipe-restart")
+        cluster.inject_fault("kill", "worker-2")
+        scheduled_before = cluster.get_counter("scheduled_tokens")
+        for stream in long_load.streams:
+            stream.resume_reading()
+        long_load.wait_for_progress(30)
+        assert cluster.get_counter("scheduled_tokens") - scheduled_before < 1000
+        cluster.restart_worker("worker-2")
+
+
 def test_restarted_coordinators_adopt_weights_and_kv(cluster):
     workers = cluster.list_nodes("worker")
     # The KV block that ends at token 2048 fills between two takeovers.

@@ -2,18 +2,15 @@
 
 import contextlib
 import math
-import sys
 import time
-from pathlib import Path
 
 import pytest
 
-from tests.system.harness import wait_until
+from tests.system.harness import get_faulty_program, wait_until
 from tests.system.streams import run_load
 
 WORKER = "worker-1"  # On the last shard, so it sends the tokens.
 OTHER_COPY = "worker-3"
-WRAPPER_SCRIPT = Path(__file__).with_name("faulty_worker.py")
 
 
 @pytest.fixture
@@ -28,7 +25,7 @@ def run_faulty_worker(cluster, trigger_file, tmp_path):
     @contextlib.contextmanager
     def run_faulty_worker(defect):
         directory = tmp_path / "worker"
-        program = (sys.executable, WRAPPER_SCRIPT, defect, trigger_file)
+        program = get_faulty_program(defect, trigger_file)
         process = cluster.start_node_copy(
             WORKER, f"--port={port}", f"--dir={directory}", program=program
         )
@@ -78,6 +75,17 @@ def test_worker_with_a_full_disk_serves_and_leaves_no_partial_blob(cluster, run_
     with run_faulty_worker("full-disk") as directory, run_load(cluster) as load:
         load.fail_over_from(OTHER_COPY)
         assert list(directory.glob("*/*")) == []
+
+
+def test_200_streams_continue_after_a_reset_in_the_middle_of_a_reply(
+    cluster, run_faulty_worker, trigger_file
+):
+    with run_faulty_worker("reset-mid-reply"):
+        status = cluster.wait_for_state("healthy")
+        with run_load(cluster, stream_count=200, prompt_length=50, max_tokens=1500):
+            trigger_file.touch()
+            wait_until(lambda: not trigger_file.exists(), "the connection is reset")
+        assert cluster.wait_for_state("healthy")["coordinator"] == status["coordinator"]
 
 
 def test_altered_results_of_an_evicted_worker_are_discarded(

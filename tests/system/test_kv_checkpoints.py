@@ -5,6 +5,7 @@ import os
 import signal
 
 import psutil
+import pytest
 
 from splitserve.worker.checkpoint_file import CHECKPOINT_PATH
 from tests.system.harness import wait_until
@@ -52,6 +53,44 @@ def test_rebooted_worker_without_a_replica_recomputes_only_tail_blocks(create_cl
         load.wait_for_progress(30)
         scheduled_count = cluster.get_counter("scheduled_tokens") - scheduled_before
         assert 0 < scheduled_count <= 2 * count_tail_tokens(load)
+
+
+@pytest.mark.parametrize("replica_count", [0, 1])
+def test_old_or_damaged_checkpoint_is_not_used(create_cluster, replica_count):
+    def list_stored_blocks(checkpoint):
+        offsets = range(PAGE_BYTES, 2 * PAGE_BYTES, ENTRY_BYTES)
+        return {offset for offset in offsets if any(checkpoint[offset : offset + ENTRY_BYTES])}
+
+    def reboot_with_checkpoint(checkpoint, *, has_takeover=False):
+        status = cluster.wait_for_state("healthy")
+        cluster.inject_fault("kill", "worker-0")
+        cluster.wait_for_worker("worker-0", "down")
+        path.write_bytes(checkpoint)
+        if has_takeover:  # The next coordinator learns the generations only from the workers.
+            cluster.inject_fault("restart", status["coordinator"])
+            cluster.wait_for_status(lambda new: new["epoch"] > status["epoch"], "a new term")
+        cluster.inject_fault("restart", "worker-0")
+        if replica_count:
+            load.fail_over_from("worker-2")
+        load.wait_for_progress()
+
+    cluster = create_cluster("--shards=2", f"--replicas={replica_count}", "--worker-memory=16MiB")
+    path = cluster.get_node_directory("worker-0") / CHECKPOINT_PATH
+    completion = cluster.complete_request(create_body(100, PROMPT_LENGTH, max_tokens=5))
+    wait_for_stored_blocks(cluster, PROMPT_BLOCK_COUNT)
+    old_checkpoint = path.read_bytes()
+    assert cluster.send_request("DELETE", f"/v1/sessions/{completion['id']}")[0] == 200
+    wait_until(lambda: not list_stored_blocks(path.read_bytes()), "the blocks are free")
+
+    with run_load(cluster, 2, PROMPT_LENGTH, max_stall_s=math.inf) as load:
+        wait_for_stored_blocks(cluster, 2 * PROMPT_BLOCK_COUNT)
+        damaged_checkpoint = bytearray(path.read_bytes())
+        assert list_stored_blocks(old_checkpoint) < list_stored_blocks(damaged_checkpoint)
+        reboot_with_checkpoint(old_checkpoint)
+        reboot_with_checkpoint(old_checkpoint, has_takeover=True)
+        # The index ends within 16 pages, and stays valid.
+        damaged_checkpoint[16 * PAGE_BYTES : 64 * PAGE_BYTES] = bytes(48 * PAGE_BYTES)
+        reboot_with_checkpoint(damaged_checkpoint)
 
 
 def test_resumed_cluster_adopts_its_checkpoints(create_cluster):

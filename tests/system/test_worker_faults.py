@@ -19,10 +19,10 @@ def list_blobs(cluster, worker):
     return sorted(cluster.get_node_directory(worker).glob("blobs-*/*"))
 
 
-def test_each_worker_is_killed_in_turn(cluster):
+def test_each_worker_is_killed_in_turn_under_200_streams(cluster):
     coordinator = cluster.get_status()["coordinator"]
     sent_bytes = cluster.get_counter("weight_bytes_sent")
-    with run_load(cluster, stream_count=24, prompt_length=50) as load:
+    with run_load(cluster, stream_count=200, prompt_length=50, max_tokens=1500) as load:
         for worker in cluster.list_nodes("worker"):
             load.fail_over_from(worker)
     assert cluster.get_status()["coordinator"] == coordinator
@@ -76,12 +76,14 @@ def test_crash_loop_stalls_no_session(cluster):
         load.fail_over_from("worker-3")
 
 
-def test_short_pause_causes_no_eviction_and_does_not_block_shutdown(create_cluster):
+def test_only_a_long_pause_causes_an_eviction_and_none_blocks_shutdown(create_cluster):
     cluster = create_cluster("--shards=2")
     status = cluster.get_status()
     with run_load(cluster) as load:
         cluster.inject_fault("pause", "worker-1", duration_s=5)
         assert cluster.wait_for_state("healthy")["epoch"] == status["epoch"]
+        cluster.inject_fault("pause", "worker-1", duration_s=60)
+        assert cluster.wait_for_state("healthy")["eviction_count"] == status["eviction_count"] + 1
         cluster.inject_fault("pause", "worker-3")
         load.wait_for_progress()
 

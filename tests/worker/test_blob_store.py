@@ -55,3 +55,23 @@ def test_unusable_directory_is_named(tmp_path):
     (tmp_path / "file").touch()
     with pytest.raises(UserError, match="--dir"):
         BlobStore(tmp_path / "file" / "cache", 100)
+
+
+def test_successive_model_versions_stay_within_the_limit(tmp_path):
+    def load_version(handle):
+        digests = set()
+        for index in range(3):
+            data = f"{handle}.{index}".encode().ljust(100)
+            digests.add(digest := blake3(data).hexdigest())
+            store.pin_blob(handle, digest)
+            store.store_blob(digest, data)
+        return digests
+
+    store = BlobStore(tmp_path, size_limit=700)
+    serving_digests = load_version("serving")
+    for handle in map(str, range(5)):
+        digests = load_version(handle)
+        sizes = {path.name: path.stat().st_size for path in (tmp_path / BLOB_DIRECTORY).iterdir()}
+        assert sum(sizes.values()) <= 700
+        assert serving_digests | digests <= sizes.keys()
+        store.unpin_blobs(handle)
