@@ -3,6 +3,8 @@
 import asyncio
 import json
 
+from prometheus_client.parser import text_string_to_metric_families
+
 from splitserve.gateway.server import Gateway, GatewaySettings
 from tests.gateway.fake_coordinator import FakeCoordinator, FakeLog
 
@@ -28,6 +30,15 @@ async def read_error(response):
     assert error["message"] and error["type"]
     assert ("Retry-After" in response.headers) == (response.status in (429, 503))
     return response.status, error["code"]
+
+
+async def fetch_metrics(harness):
+    text = await (await harness.send_request("GET", "/metrics")).text()
+    return {
+        sample.name.removeprefix("splitserve:"): sample.value
+        for family in text_string_to_metric_families(text)
+        for sample in family.samples
+    }
 
 
 class Stream:

@@ -1,6 +1,7 @@
 """Keys, tenants, TLS, limits and invalid requests."""
 
 import asyncio
+import itertools
 import json
 import random
 import ssl
@@ -184,6 +185,21 @@ async def test_no_field_value_causes_a_server_error(harness):
         response = await harness.send_request("POST", path, data=content, headers=headers)
         assert response.status < 500, content
         await response.read()
+
+
+async def test_no_field_value_causes_a_server_error_in_other_routes(harness):
+    values = [None, True, -1, 10**40, 1e308, "", "é", [], [[]], [1, "a"], {}, [{}], [{"type": []}]]
+    response_fields = ["instructions", "previous_response_id", "metadata", "background", "text"]
+    for path, body, optional_fields in [
+        ("/v1/responses", {"input": "a", "max_output_tokens": 2}, response_fields),
+        ("/tokenize", {"prompt": "a"}, ["messages", "add_special_tokens", "return_token_strs"]),
+        ("/detokenize", {"tokens": [1]}, ["model"]),
+    ]:
+        harness.log.scripted_ids = list(harness.tokenizer.eos_token_ids)
+        for field, value in itertools.product([*body, *optional_fields], values):
+            response = await harness.send_request("POST", path, json=body | {field: value})
+            assert response.status < 500, (path, field, value)
+            await response.read()
 
 
 async def test_body_with_too_many_arrays_is_refused(harness):

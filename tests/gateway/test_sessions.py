@@ -6,11 +6,18 @@ import socket
 import aiohttp
 import openai
 import pytest
-from prometheus_client.parser import text_string_to_metric_families
 
 from splitserve.rpc.session_messages import FinishSession, Unsubscribe
 from tests.gateway.fake_coordinator import CACHED_TOKEN_COUNT, compute_tokens
-from tests.gateway.harness import BODY, SEED, TOKEN_COUNT, Stream, read_error, wait_until
+from tests.gateway.harness import (
+    BODY,
+    SEED,
+    TOKEN_COUNT,
+    Stream,
+    fetch_metrics,
+    read_error,
+    wait_until,
+)
 
 MESSAGES = [{"role": "user", "content": "hello"}]
 
@@ -193,20 +200,20 @@ async def test_slow_reader_gets_backpressure_and_delays_nobody(harness):
     assert (await fetch_metrics(harness))["request_success_total"] == 2
 
 
+async def test_updates_that_arrive_together_share_a_chunk(harness):
+    stream = await harness.open_stream_at(1)
+    token_ids = compute_tokens(SEED, 4)
+    for position in range(2, 5):
+        harness.active.send_update(position, [token_ids[position - 1]])
+    chunk = await stream.read_until(lambda chunk: chunk["position"] > 1)
+    assert chunk["choices"][0]["token_ids"] == token_ids[1:]
+
+
 async def test_stopping_gateway_aborts_its_streams(harness):
     stream = await harness.open_stream_at(2)
     await harness.stop_gateway(harness.url)
     with pytest.raises(aiohttp.ClientError):
         await stream.read_to_end()
-
-
-async def fetch_metrics(harness):
-    text = await (await harness.send_request("GET", "/metrics")).text()
-    return {
-        sample.name.removeprefix("splitserve:"): sample.value
-        for family in text_string_to_metric_families(text)
-        for sample in family.samples
-    }
 
 
 async def test_metrics_count_generated_tokens_but_not_replays(harness):

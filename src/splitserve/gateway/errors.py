@@ -7,6 +7,8 @@ from starlette.responses import JSONResponse
 
 from splitserve.rpc.session_messages import RefusalCode, Refused
 
+Json = dict[str, Any]
+
 RETRY_AFTER_S = 1
 
 _ERROR_TYPES = {401: "authentication_error", 403: "permission_error", 429: "rate_limit_error"}
@@ -43,7 +45,7 @@ class ApiError(Exception):
     def is_retryable(self) -> bool:
         return self.status in (429, 503)
 
-    def build_body(self) -> dict[str, Any]:
+    def build_body(self) -> Json:
         default_type = "server_error" if self.status >= 500 else "invalid_request_error"
         return {
             "error": {

@@ -1,14 +1,21 @@
 """Prometheus metrics. Where vLLM has the same metric, the name after the prefix is vLLM's."""
 
 import time
+from bisect import bisect_left
 from collections.abc import Iterator
+from itertools import accumulate
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import (
+    CounterMetricFamily,
+    GaugeMetricFamily,
+    HistogramMetricFamily,
+    Metric,
+)
 from prometheus_client.registry import Collector
 
 from splitserve.gateway.coordinators import CoordinatorPool
-from splitserve.gateway.requests import get_prompt_ids
+from splitserve.gateway.metadata import get_prompt_ids
 from splitserve.rpc.session_messages import SessionRequest
 
 PREFIX = "splitserve:"
@@ -19,15 +26,36 @@ _TOKEN_BUCKETS = (0.01, 0.025, 0.04, 0.05, 0.075, 0.1, *_STALL_BUCKETS)
 _REQUEST_BUCKETS = (0.05, 0.1, *_STALL_BUCKETS, 120, 300, 600)
 
 
+class TokenMetrics(Collector):
+    """Plain numbers, because the library's metrics cost a tenth of a token's CPU time."""
+
+    def __init__(self) -> None:
+        self.token_count = 0
+        self.gap_counts = [0] * (len(_TOKEN_BUCKETS) + 1)
+        self.gap_sum_s = 0.0
+
+    def collect(self) -> Iterator[Metric]:
+        yield CounterMetricFamily(
+            PREFIX + "generation_tokens", "Generated tokens.", self.token_count
+        )
+        bounds = [*(str(float(bound)) for bound in _TOKEN_BUCKETS), "+Inf"]
+        yield HistogramMetricFamily(
+            PREFIX + "inter_token_latency_seconds",
+            "Gaps between a session's tokens.",
+            list(zip(bounds, accumulate(self.gap_counts), strict=True)),
+            self.gap_sum_s,
+        )
+
+
 class Metrics(Collector):
     """This gateway's traffic, and the counters and gauges of the active coordinator."""
 
     def __init__(self, pool: CoordinatorPool) -> None:
         self._pool = pool
-        self._local_names: set[str] = set()
+        self.tokens = TokenMetrics()
+        self._local_names = {metric.name.removeprefix(PREFIX) for metric in self.tokens.collect()}
         self.registry = CollectorRegistry()
         self.prompt_tokens = self._add_counter("prompt_tokens", "Prompt tokens of new sessions.")
-        self.generation_tokens = self._add_counter("generation_tokens", "Generated tokens.")
         self.request_success = self._add_counter(
             "request_success", "Sessions that were generated to their end.", "finished_reason"
         )
@@ -37,13 +65,11 @@ class Metrics(Collector):
         self.request_latency = self._add_histogram(
             "e2e_request_latency_seconds", "Time from request to last token.", _REQUEST_BUCKETS
         )
-        self.token_latency = self._add_histogram(
-            "inter_token_latency_seconds", "Gaps between a session's tokens.", _TOKEN_BUCKETS
-        )
         self.stalls = self._add_histogram(
             "stall_seconds", f"Gaps between tokens above {STALL_THRESHOLD_S} s.", _STALL_BUCKETS
         )
         ProcessCollector(registry=self.registry)
+        self.registry.register(self.tokens)
         self.registry.register(self)
 
     def collect(self) -> Iterator[Metric]:
@@ -72,11 +98,11 @@ class Metrics(Collector):
 
 
 class RequestMetrics:
-    """Measures one HTTP request. Tokens that it only replays from the log are not counted."""
+    """Measures one session of an HTTP request. Tokens replayed from the log are not counted."""
 
-    def __init__(self, metrics: Metrics) -> None:
+    def __init__(self, metrics: Metrics, start_time: float) -> None:
         self._metrics = metrics
-        self._start_time = time.monotonic()
+        self._start_time = start_time
         self._is_new_session = False
         self._last_token_time: float | None = None
 
@@ -85,11 +111,12 @@ class RequestMetrics:
         self._metrics.prompt_tokens.inc(len(get_prompt_ids(request)))
 
     def record_tokens(self, token_count: int) -> None:
-        now = time.monotonic()
-        self._metrics.generation_tokens.inc(token_count)
+        now, tokens = time.monotonic(), self._metrics.tokens
+        tokens.token_count += token_count
         if self._last_token_time is not None:
             gap_s = now - self._last_token_time
-            self._metrics.token_latency.observe(gap_s)
+            tokens.gap_counts[bisect_left(_TOKEN_BUCKETS, gap_s)] += 1
+            tokens.gap_sum_s += gap_s
             if gap_s > STALL_THRESHOLD_S:
                 self._metrics.stalls.observe(gap_s)
         elif self._is_new_session:

@@ -8,6 +8,7 @@ import contextlib
 import hashlib
 import hmac
 import re
+import time
 from collections.abc import Sequence
 
 from starlette.datastructures import Headers
@@ -67,6 +68,7 @@ class RequestScopeMiddleware:
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         request = Request(scope, receive)
+        request.state.start_time = time.monotonic()
         messages: asyncio.Queue[Message] = asyncio.Queue()
         try:
             messages.put_nowait({"type": "http.request", "body": await self._read_body(request)})

@@ -17,9 +17,14 @@ from splitserve.errors import UserError
 from splitserve.gateway.cluster_routes import ClusterRoutes
 from splitserve.gateway.coordinators import CoordinatorPool
 from splitserve.gateway.errors import ApiError
+from splitserve.gateway.event_stream import HttpProtocol, TokenWriter
 from splitserve.gateway.metrics import Metrics
 from splitserve.gateway.middleware import AccessMiddleware, RequestScopeMiddleware
+from splitserve.gateway.response_routes import ResponseRoutes
 from splitserve.gateway.session_routes import SessionRoutes
+from splitserve.gateway.sessions import SessionClient
+from splitserve.gateway.tokenizer_routes import TokenizerRoutes
+from splitserve.model.request import RequestError
 from splitserve.model.tokenizer import Tokenizer
 from splitserve.rpc.address import format_address, is_loopback, parse_address
 from splitserve.rpc.tls import Credentials, require_credentials
@@ -75,7 +80,7 @@ class Gateway:
         self._pool = CoordinatorPool(tokenizer.fingerprint)
         config = uvicorn.Config(
             _create_app(settings, self._pool, tokenizer),
-            http="httptools",
+            http=HttpProtocol,
             ws="none",
             lifespan="off",
             log_config=None,
@@ -131,10 +136,18 @@ def _create_listener(host: str, port: int) -> socket.socket:
 def _create_app(settings: GatewaySettings, pool: CoordinatorPool, tokenizer: Tokenizer) -> FastAPI:
     app = FastAPI(
         openapi_url=None,
-        exception_handlers={ApiError: _handle_api_error, HTTPException: _handle_routing_error},
+        exception_handlers={
+            ApiError: _handle_api_error,
+            RequestError: _handle_request_error,
+            HTTPException: _handle_routing_error,
+        },
     )
+    app.state.token_writer = TokenWriter()
     metrics = Metrics(pool)
-    SessionRoutes(pool, tokenizer, metrics).add_routes(app.router)
+    sessions = SessionClient(pool, tokenizer, metrics)
+    SessionRoutes(pool, tokenizer, sessions).add_routes(app.router)
+    ResponseRoutes(pool, tokenizer, sessions).add_routes(app.router)
+    TokenizerRoutes(pool, tokenizer).add_routes(app.router)
     ClusterRoutes(pool, tokenizer, metrics).add_routes(app.router)
     # The middleware added last runs first.
     app.add_middleware(RequestScopeMiddleware, settings.max_body_size)
@@ -144,6 +157,10 @@ def _create_app(settings: GatewaySettings, pool: CoordinatorPool, tokenizer: Tok
 
 async def _handle_api_error(request: Request, error: ApiError) -> Response:
     return error.build_response()
+
+
+async def _handle_request_error(request: Request, error: RequestError) -> Response:
+    return ApiError(400, error.code, error.message, error.field).build_response()
 
 
 async def _handle_routing_error(request: Request, error: HTTPException) -> Response:

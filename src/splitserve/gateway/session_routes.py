@@ -1,122 +1,104 @@
-"""The routes that create, read, cancel and delete sessions."""
+"""The routes that create completions, and read, cancel and delete their sessions."""
 
-from collections.abc import Callable
+from collections.abc import Sequence
 
 from fastapi import APIRouter, Request, Response
 
 from splitserve.gateway import requests
-from splitserve.gateway.coordinators import Command, CoordinatorPool
-from splitserve.gateway.errors import ApiError, JsonResponse
-from splitserve.gateway.metrics import Metrics, RequestMetrics
+from splitserve.gateway.completion_encoder import END_POSITION, CompletionEncoder
+from splitserve.gateway.coordinators import CoordinatorPool
+from splitserve.gateway.errors import JsonResponse
+from splitserve.gateway.event_stream import EventStream
 from splitserve.gateway.reader import SessionReader
-from splitserve.gateway.responses import create_stream, wait_for_completion
-from splitserve.gateway.subscription import Subscription
+from splitserve.gateway.session_ids import parse_completion_id
+from splitserve.gateway.sessions import SessionClient, wait_for_texts
+from splitserve.model.request import get_flag
 from splitserve.model.tokenizer import Tokenizer
-from splitserve.rpc.session_messages import (
-    DeleteSession,
-    FinishSession,
-    GetSession,
-    SessionCommand,
-    SessionSnapshot,
-)
 
 
 class SessionRoutes:
-    def __init__(self, pool: CoordinatorPool, tokenizer: Tokenizer, metrics: Metrics) -> None:
+    def __init__(
+        self, pool: CoordinatorPool, tokenizer: Tokenizer, sessions: SessionClient
+    ) -> None:
         self._pool = pool
         self._tokenizer = tokenizer
-        self._metrics = metrics
+        self._sessions = sessions
 
     def add_routes(self, router: APIRouter) -> None:
         router.post("/v1/completions")(self.create_completion)
         router.post("/v1/chat/completions")(self.create_chat_completion)
-        router.get("/v1/sessions/{session_id}")(self.get_session)
-        router.get("/v1/sessions/{session_id}/stream")(self.resume_stream)
-        router.post("/v1/sessions/{session_id}/cancel")(self.cancel_session)
-        router.delete("/v1/sessions/{session_id}")(self.delete_session)
+        router.get("/v1/sessions/{completion_id}")(self.get_session)
+        router.get("/v1/sessions/{completion_id}/stream")(self.resume_stream)
+        router.post("/v1/sessions/{completion_id}/cancel")(self.cancel_session)
+        router.delete("/v1/sessions/{completion_id}")(self.delete_session)
 
     async def create_completion(self, request: Request) -> Response:
-        return await self._create_session(request, chat=False)
+        return await self._create_sessions(request, chat=False)
 
     async def create_chat_completion(self, request: Request) -> Response:
-        return await self._create_session(request, chat=True)
+        return await self._create_sessions(request, chat=True)
 
-    async def get_session(self, request: Request, session_id: str) -> Response:
-        command = self._send_command(request, session_id, GetSession, subscribe=False)
-        return await self._summarize_session(command)
+    async def get_session(self, request: Request, completion_id: str) -> Response:
+        session_ids = parse_completion_id(completion_id)
+        readers = [await self._sessions.fetch_session(request, id_) for id_ in session_ids]
+        return await _summarize_sessions(readers)
 
-    async def resume_stream(self, request: Request, session_id: str, after: str = "0") -> Response:
-        requests.check_session_id(session_id)
+    async def resume_stream(
+        self, request: Request, completion_id: str, after: str = "0"
+    ) -> Response:
+        session_ids = parse_completion_id(completion_id)
         field = "after"
         # An EventSource reconnects to its original URL, so the header is the newer value.
         if last_event_id := request.headers.get("Last-Event-ID"):
             field, after = "Last-Event-ID", last_event_id
-        position = requests.parse_position(field, after)
+        positions = _parse_positions(field, after, len(session_ids))
 
-        metrics = RequestMetrics(self._metrics)
-        subscription = Subscription(self._pool, metrics, session_id, request.state.tenant)
-        reader = await self._open_reader(request, subscription)
-        await reader.read_text(position)
-        if reader.position < position:
-            expected = f"at most the session's position, {reader.position}"
-            raise requests.create_value_error(field, expected, position)
-        return create_stream(subscription, reader)
+        choices = await self._sessions.resume_choices(request, session_ids)
+        for choice, position in zip(choices, positions, strict=True):
+            await choice.reader.read_text(position)
+            if choice.reader.position != position and (position or not choice.close_if_finished()):
+                expected = f"at most {choice.reader.position} for choice {choice.index}"
+                raise requests.create_value_error(field, expected, position or END_POSITION)
+        ended_indices = [index for index, position in enumerate(positions) if position is None]
+        encoder = CompletionEncoder([choice.reader for choice in choices], ended_indices)
+        return EventStream(request, [c for c in choices if c.index not in ended_indices], encoder)
 
-    async def cancel_session(self, request: Request, session_id: str) -> Response:
-        command = self._send_command(request, session_id, FinishSession, reason="cancelled")
-        return await self._summarize_session(command)
+    async def cancel_session(self, request: Request, completion_id: str) -> Response:
+        session_ids = parse_completion_id(completion_id)
+        readers = [await self._sessions.cancel_session(request, id_) for id_ in session_ids]
+        return await _summarize_sessions(readers)
 
-    async def delete_session(self, request: Request, session_id: str) -> Response:
-        command = self._send_command(request, session_id, DeleteSession)
-        try:
-            await command.wait_for_reply()
-        except ApiError as error:
-            # An earlier attempt may have deleted the session and lost its reply in a failover.
-            if error.code != "session_not_found" or command.attempt_count == 1:
-                raise
-        return JsonResponse({"id": session_id, "object": "session.deleted", "deleted": True})
+    async def delete_session(self, request: Request, completion_id: str) -> Response:
+        await self._sessions.delete_sessions(request, parse_completion_id(completion_id))
+        return JsonResponse({"id": completion_id, "object": "session.deleted", "deleted": True})
 
-    async def _create_session(self, request: Request, *, chat: bool) -> Response:
-        metrics = RequestMetrics(self._metrics)
+    async def _create_sessions(self, request: Request, *, chat: bool) -> Response:
         body = requests.parse_body(await request.body())
-        is_streamed = requests.get_flag(body, "stream")
-        session = await requests.build_session_request(
-            body,
-            self._tokenizer,
-            chat=chat,
-            context_length=await self._pool.get_context_length(),
-            tenant=request.state.tenant,
-            idempotency_key=request.headers.get("Idempotency-Key"),
+        is_streamed = get_flag(body, "stream")
+        context_length = await self._pool.get_context_length()
+        session = await requests.parse_completion_request(
+            request, body, self._tokenizer, chat=chat, context_length=context_length
         )
-        subscription = Subscription(
-            self._pool, metrics, session.session_id, session.tenant, session
-        )
-        reader = await self._open_reader(request, subscription)
-        requests.check_repeated_request(session, reader.snapshot.request)
+        del body  # As Python integers, its token ids take ten times the memory of the prompt.
+        choices = await self._sessions.open_choices(request, session)
+        encoder = CompletionEncoder([choice.reader for choice in choices])
         if is_streamed:
-            return create_stream(subscription, reader)
-        return await wait_for_completion(subscription, reader)
+            return EventStream(request, choices, encoder)
+        return JsonResponse(encoder.build_completion(await wait_for_texts(choices)))
 
-    async def _open_reader(self, request: Request, subscription: Subscription) -> SessionReader:
-        request.state.resources.callback(subscription.close)
-        return SessionReader(await subscription.wait_for_snapshot(), self._tokenizer)
 
-    def _send_command(
-        self,
-        request: Request,
-        session_id: str,
-        message_type: Callable[..., SessionCommand],
-        **fields: object,
-    ) -> Command:
-        requests.check_session_id(session_id)
-        tenant = request.state.tenant
-        return Command(
-            self._pool, lambda channel: message_type(channel, session_id, tenant, **fields)
-        )
+def _parse_positions(field: str, text: str, choice_count: int) -> list[int | None]:
+    """Parse an event id. None stands for a choice whose final chunk the client has."""
+    items = ["0"] * choice_count if text == "0" else text.split(",")
+    if len(items) != choice_count or set(items) == {END_POSITION}:
+        expected = f"an event id with the positions of {choice_count} choice(s)"
+        raise requests.create_value_error(field, expected, text)
+    return [
+        None if item == END_POSITION else requests.parse_position(field, item) for item in items
+    ]
 
-    async def _summarize_session(self, command: Command) -> Response:
-        snapshot = await command.wait_for_reply()
-        assert isinstance(snapshot, SessionSnapshot)
-        reader = SessionReader(snapshot, self._tokenizer)
+
+async def _summarize_sessions(readers: Sequence[SessionReader]) -> Response:
+    for reader in readers:
         await reader.read_text()
-        return JsonResponse(reader.build_summary())
+    return JsonResponse(CompletionEncoder(readers).build_summary())

@@ -6,8 +6,11 @@ A null field is the same as an absent one. Messages never quote a prompt.
 import json
 import reprlib
 import secrets
+from collections.abc import Mapping, Set
 from dataclasses import dataclass
-from typing import Any
+from typing import Annotated, Any
+
+import msgspec
 
 from splitserve.model.chat_template import ChatTemplateError
 from splitserve.model.tokenizer import Tokenizer
@@ -20,9 +23,8 @@ MAX_STOP_LENGTH = 256
 _GREEDY_THRESHOLD = 1e-6
 
 _ROLES = {"system": "system", "developer": "system", "user": "user", "assistant": "assistant"}
-_GENERATION_FIELDS = frozenset(
-    ("max_tokens", "max_completion_tokens", "stop", "ignore_eos", *SamplingParams.__struct_fields__)
-)
+_GENERATION_FIELDS = frozenset(("ignore_eos", *SamplingParams.__struct_fields__))
+_MAX_TOKENS_FIELDS = ("max_output_tokens", "max_completion_tokens")
 # These fields do not affect the tokens. The gateway validates those that it uses.
 _TRANSPORT_FIELDS = {
     "cache_prompt",
@@ -30,6 +32,7 @@ _TRANSPORT_FIELDS = {
     "model",
     "parallel_tool_calls",
     "prompt_cache_key",
+    "prompt_cache_retention",
     "return_token_ids",
     "safety_identifier",
     "service_tier",
@@ -67,6 +70,20 @@ _NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
     "typical_p": (1,),
 }
 
+Message = dict[str, str]
+
+
+@dataclass(frozen=True)
+class MessageSyntax:
+    """How a route spells a list of messages."""
+
+    field: str
+    part_types: tuple[str, ...]  # The accepted `type` values in list-valued content.
+    ignored_keys: tuple[str, ...] = ()
+
+
+_CHAT_SYNTAX = MessageSyntax("messages", ("text",))
+
 
 class RequestError(Exception):
     """An invalid request. `message` names `field`, and `code` names the cause."""
@@ -95,47 +112,76 @@ def parse_generation(
     """Validate and tokenize a request body, or raise `RequestError`."""
     body = {field: value for field, value in body.items() if value is not None}
     prompt_field = "messages" if chat else "prompt"
-    if prompt_field not in body:
-        raise RequestError(prompt_field, "missing_parameter", f"{prompt_field} is required")
-    for field in sorted(body.keys() - _GENERATION_FIELDS - _TRANSPORT_FIELDS - {prompt_field}):
-        _require_neutral_value(field, body[field])
+    check_fields(body, prompt_field, {"max_tokens", "max_completion_tokens", "stop"})
+    if chat:
+        prompt = encode_messages("messages", parse_messages(body["messages"]), tokenizer)
+    else:
+        prompt = _encode_prompt(body["prompt"], tokenizer)
+    return build_generation(body, prompt_field, prompt, tokenizer, context_length)
 
+
+def check_fields(
+    body: dict[str, Any],
+    prompt_field: str,
+    route_fields: Set[str],
+    route_neutral_values: Mapping[str, tuple[object, ...]] = {},
+) -> None:
+    """Require `prompt_field`, and refuse each unsupported field unless its value has no effect."""
+    if prompt_field not in body:
+        raise create_error(prompt_field, "is required", "missing_parameter")
+    unknown_fields = body.keys() - _GENERATION_FIELDS - _TRANSPORT_FIELDS - route_fields
+    for field in sorted(unknown_fields - {prompt_field}):
+        neutral_values = route_neutral_values.get(field) or _NEUTRAL_VALUES.get(field, ())
+        _require_neutral_value(field, body[field], neutral_values)
+
+
+def build_generation(
+    body: dict[str, Any],
+    prompt_field: str,
+    prompt: list[Any],
+    tokenizer: Tokenizer,
+    context_length: int,
+) -> Generation:
+    """Validate the tokenized `prompt` and the parameters of a body that passed `check_fields`."""
     sampling = _parse_sampling(body, tokenizer.vocab_size)
     stop = _parse_stop(body.get("stop", []))
-    ignore_eos = body.get("ignore_eos", False)
-    if not isinstance(ignore_eos, bool):
-        raise _create_error("ignore_eos", f"must be a boolean, got {reprlib.repr(ignore_eos)}")
-
-    encode_prompt = _encode_messages if chat else _encode_prompt
-    prompt = encode_prompt(body[prompt_field], tokenizer)
-    _check_token_ids(prompt_field, prompt, tokenizer.vocab_size, context_length)
-    default_max_tokens = context_length if chat else DEFAULT_COMPLETION_TOKENS
+    stop_token_ids = () if get_flag(body, "ignore_eos") else tokenizer.eos_token_ids
+    _check_prompt_length(prompt_field, len(prompt), context_length)
+    check_token_ids(prompt_field, prompt, tokenizer.vocab_size)
+    default_max_tokens = DEFAULT_COMPLETION_TOKENS if prompt_field == "prompt" else context_length
     max_tokens = _parse_max_tokens(body, default_max_tokens, len(prompt), context_length)
-    stop_token_ids = () if ignore_eos else tokenizer.eos_token_ids
     return Generation(prompt, sampling, max_tokens, stop_token_ids, stop)
 
 
-def _create_error(field: str, problem: str, code: str = "invalid_value") -> RequestError:
+def create_error(field: str, problem: str, code: str = "invalid_value") -> RequestError:
     # The name of an unknown field is client input, of any length and possibly not encodable.
     field = field[:100].encode(errors="replace").decode()
     return RequestError(field, code, f"{field} {problem}")
 
 
-def _require_neutral_value(field: str, value: object) -> None:
-    if field not in _NEUTRAL_VALUES:
-        raise _create_error(field, "is not a supported parameter", "unsupported_parameter")
-    for neutral in _NEUTRAL_VALUES[field]:
+def _require_neutral_value(field: str, value: object, neutral_values: tuple[object, ...]) -> None:
+    if not neutral_values:
+        raise create_error(field, "is not a supported parameter", "unsupported_parameter")
+    for neutral in neutral_values:
         # In Python 0 == False, but `logprobs: 0` requests the sampled token's log probability.
         if value == neutral and isinstance(value, bool) == isinstance(neutral, bool):
             return
-    expected = " or ".join(map(json.dumps, _NEUTRAL_VALUES[field]))
-    raise _create_error(field, f"supports only the value {expected}", "unsupported_parameter")
+    expected = " or ".join(map(json.dumps, neutral_values))
+    raise create_error(field, f"supports only the value {expected}", "unsupported_parameter")
 
 
-def _get_integer(body: dict[str, Any], field: str, default: int, minimum: int, maximum: int) -> int:
+def get_flag(values: dict[str, Any], field: str, *, default: bool = False) -> bool:
+    """Return an optional boolean. `field` is a dotted path that ends with its key in `values`."""
+    value = values.get(field.rpartition(".")[2])
+    if not isinstance(value, bool | None):
+        raise create_error(field, f"must be a boolean, got {reprlib.repr(value)}")
+    return default if value is None else value
+
+
+def get_integer(body: dict[str, Any], field: str, default: int, minimum: int, maximum: int) -> int:
     value = body.get(field, default)
     if type(value) is not int or not minimum <= value <= maximum:
-        raise _create_error(
+        raise create_error(
             field, f"must be an integer from {minimum} to {maximum}, got {reprlib.repr(value)}"
         )
     return value
@@ -144,28 +190,28 @@ def _get_integer(body: dict[str, Any], field: str, default: int, minimum: int, m
 def _get_number(body: dict[str, Any], field: str, default: float, maximum: float) -> float:
     value = body.get(field, default)
     if type(value) not in (int, float) or not 0 <= value <= maximum:
-        raise _create_error(
+        raise create_error(
             field, f"must be a number from 0 to {maximum}, got {reprlib.repr(value)}"
         )
     return float(value)
 
 
-def _require_text(field: str, value: object) -> str:
+def require_text(field: str, value: object) -> str:
     if not isinstance(value, str):
-        raise _create_error(field, "must be a string")
+        raise create_error(field, "must be a string")
     try:
         value.encode()
     except UnicodeEncodeError as error:
-        raise _create_error(field, f"has an unpaired surrogate at index {error.start}") from None
+        raise create_error(field, f"has an unpaired surrogate at index {error.start}") from None
     return value
 
 
 def _parse_sampling(body: dict[str, Any], vocab_size: int) -> SamplingParams:
     temperature = _get_number(body, "temperature", default=1, maximum=2)
     top_p = _get_number(body, "top_p", default=1, maximum=1)
-    top_k = _get_integer(body, "top_k", 0, -1, 2**31 - 1)
+    top_k = get_integer(body, "top_k", 0, -1, 2**31 - 1)
     # A chosen seed is reported to the client; 53 bits are exact in every JSON parser.
-    seed = _get_integer(body, "seed", secrets.randbits(53), -(2**63), 2**64 - 1)
+    seed = get_integer(body, "seed", secrets.randbits(53), -(2**63), 2**64 - 1)
     if min(temperature, top_p) < _GREEDY_THRESHOLD:
         return SamplingParams(temperature=0.0, seed=seed)
     return SamplingParams(temperature, top_p, top_k if 0 < top_k < vocab_size else 0, seed)
@@ -174,10 +220,10 @@ def _parse_sampling(body: dict[str, Any], vocab_size: int) -> SamplingParams:
 def _parse_stop(value: object) -> tuple[str, ...]:
     strings = [value] if isinstance(value, str) else value
     if not isinstance(strings, list) or len(strings) > MAX_STOP_COUNT:
-        raise _create_error("stop", f"must be a string or a list of up to {MAX_STOP_COUNT} strings")
+        raise create_error("stop", f"must be a string or a list of up to {MAX_STOP_COUNT} strings")
     for string in strings:
-        if not 0 < len(_require_text("stop", string)) <= MAX_STOP_LENGTH:
-            raise _create_error(
+        if not 0 < len(require_text("stop", string)) <= MAX_STOP_LENGTH:
+            raise create_error(
                 "stop", f"strings must have 1 to {MAX_STOP_LENGTH} characters, got {len(string)}"
             )
     return tuple(strings)
@@ -186,13 +232,13 @@ def _parse_stop(value: object) -> tuple[str, ...]:
 def _parse_max_tokens(
     body: dict[str, Any], default: int, prompt_length: int, context_length: int
 ) -> int:
-    field = "max_completion_tokens" if "max_completion_tokens" in body else "max_tokens"
+    field = next((field for field in _MAX_TOKENS_FIELDS if field in body), "max_tokens")
     available = context_length - prompt_length
-    max_tokens = _get_integer(body, field, min(default, available), 1, 2**31 - 1)
+    max_tokens = get_integer(body, field, min(default, available), 1, 2**31 - 1)
     if body.get("max_tokens", max_tokens) != max_tokens:
-        raise _create_error("max_tokens", "differs from max_completion_tokens; set only one")
+        raise create_error("max_tokens", "differs from max_completion_tokens; set only one")
     if max_tokens > available:
-        raise _create_error(
+        raise create_error(
             field,
             f"is {max_tokens}, but a prompt of {prompt_length} tokens leaves {available} "
             f"within the context length of {context_length}",
@@ -201,67 +247,77 @@ def _parse_max_tokens(
     return max_tokens
 
 
-def _check_token_ids(field: str, prompt: list[Any], vocab_size: int, context_length: int) -> None:
-    if not prompt:
-        raise _create_error(field, "must have at least one token")
-    if len(prompt) >= context_length:
-        raise _create_error(
+def _check_prompt_length(field: str, prompt_length: int, context_length: int) -> None:
+    if prompt_length == 0:
+        raise create_error(field, "must have at least one token")
+    if prompt_length >= context_length:
+        raise create_error(
             field,
-            f"has {len(prompt)} tokens, but the context length of {context_length} "
+            f"has {prompt_length} tokens, but the context length of {context_length} "
             "must also hold the answer",
             "context_length_exceeded",
         )
-    # Built-in functions keep the loops over thousands of ids out of the interpreter.
-    if set(map(type, prompt)) != {int}:
-        raise _create_error(field, "must be one string or one list of integer token ids")
-    if min(prompt) < 0 or max(prompt) >= vocab_size:
-        raise _create_error(field, f"has a token id outside the range 0 to {vocab_size - 1}")
+
+
+def check_token_ids(field: str, token_ids: object, vocab_size: int) -> None:
+    try:
+        # One pass in C over thousands of ids.
+        msgspec.convert(token_ids, list[Annotated[int, msgspec.Meta(ge=0, lt=vocab_size)]])
+    except msgspec.ValidationError as error:
+        problem = f"must be one list of token ids from 0 to {vocab_size - 1}: {error}"
+        raise create_error(field, problem) from None
 
 
 def _encode_prompt(value: object, tokenizer: Tokenizer) -> list[Any]:
     match value:
         case str(text) | [str(text)]:  # Some clients send every prompt as a batch of one.
-            return tokenizer.encode_text(_require_text("prompt", text))
+            return tokenizer.encode_text(require_text("prompt", text))
         case [list(token_ids)] | list(token_ids):
             return token_ids
-    raise _create_error("prompt", "must be a string or a list of token ids")
+    raise create_error("prompt", "must be a string or a list of token ids")
 
 
-def _encode_messages(value: object, tokenizer: Tokenizer) -> list[Any]:
-    if not isinstance(value, list) or not value:
-        raise _create_error("messages", "must be a non-empty list")
-    messages = [_parse_message(f"messages[{index}]", item) for index, item in enumerate(value)]
+def encode_messages(field: str, messages: list[Message], tokenizer: Tokenizer) -> list[int]:
     try:
         return tokenizer.encode_chat(messages)
     except ChatTemplateError as error:
-        raise _create_error("messages", f"cannot be formatted: {error}") from None
+        raise create_error(field, f"cannot be formatted: {error}") from None
 
 
-def _parse_message(field: str, value: object) -> dict[str, str]:
-    if not isinstance(value, dict):
-        raise _create_error(field, "must be an object with role and content")
+def parse_messages(value: object, syntax: MessageSyntax = _CHAT_SYNTAX) -> list[Message]:
+    if not isinstance(value, list) or not value:
+        raise create_error(syntax.field, "must be a non-empty list")
+    return [
+        _parse_message(f"{syntax.field}[{index}]", item, syntax) for index, item in enumerate(value)
+    ]
+
+
+def _parse_message(field: str, value: object, syntax: MessageSyntax) -> Message:
+    if not isinstance(value, dict) or value.get("type") not in (None, "message"):
+        raise create_error(field, "must be a message: an object with role and content")
     for key in value:
         # Clients send back a previous response's message with its empty optional fields.
-        if key not in ("role", "content", "name") and value[key]:
-            raise _create_error(f"{field}.{key}", "is not supported", "unsupported_parameter")
+        if key not in ("role", "content", "name", *syntax.ignored_keys) and value[key]:
+            raise create_error(f"{field}.{key}", "is not supported", "unsupported_parameter")
     role = value.get("role")
     if not isinstance(role, str) or role not in _ROLES:
-        raise _create_error(
+        raise create_error(
             f"{field}.role", f"must be one of {', '.join(_ROLES)}, got {reprlib.repr(role)}"
         )
-    content = _parse_content(f"{field}.content", value.get("content"))
+    content = _parse_content(f"{field}.content", value.get("content"), syntax.part_types)
     message = {"role": _ROLES[role], "content": content}
     if value.get("name") is not None:
-        message["name"] = _require_text(f"{field}.name", value["name"])
+        message["name"] = require_text(f"{field}.name", value["name"])
     return message
 
 
-def _parse_content(field: str, value: object) -> str:
+def _parse_content(field: str, value: object, part_types: tuple[str, ...]) -> str:
     if not isinstance(value, list):
-        return _require_text(field, value)
+        return require_text(field, value)
     texts = []
     for index, part in enumerate(value):
-        if not isinstance(part, dict) or part.get("type") != "text":
-            raise _create_error(f"{field}[{index}]", 'must be an object with type "text"')
-        texts.append(_require_text(f"{field}[{index}].text", part.get("text")))
+        if not isinstance(part, dict) or part.get("type") not in part_types:
+            expected = " or ".join(map(json.dumps, part_types))
+            raise create_error(f"{field}[{index}]", f"must be an object with type {expected}")
+        texts.append(require_text(f"{field}[{index}].text", part.get("text")))
     return "\n".join(texts)

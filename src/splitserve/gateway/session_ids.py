@@ -1,0 +1,51 @@
+"""The ids that clients see, and the sessions that they name.
+
+`sess-HEX` is one session, and `resp_HEX` is the same session in the Responses API. A completion
+with `n` choices is `sess-HEX-n`: session `sess-HEX`, and `n - 1` more with ids derived from it.
+"""
+
+import hashlib
+import re
+import secrets
+
+from splitserve.gateway.errors import ApiError
+
+MAX_CHOICE_COUNT = 16
+
+_COMPLETION_ID = re.compile("(sess-[0-9a-f]{32})(?:-([1-9][0-9]?))?")
+_RESPONSE_ID = re.compile("resp_([0-9a-f]{32})")
+
+
+def create_session_id() -> str:
+    return f"sess-{secrets.token_hex(16)}"
+
+
+def derive_session_id(namespace: str, key: object) -> str:
+    return "sess-" + hashlib.sha256(f"{namespace}\0{key}".encode()).hexdigest()[:32]
+
+
+def format_completion_id(first_session_id: str, choice_count: int) -> str:
+    return first_session_id if choice_count == 1 else f"{first_session_id}-{choice_count}"
+
+
+def parse_completion_id(completion_id: str) -> list[str]:
+    """Return the session id of each choice."""
+    match = _COMPLETION_ID.fullmatch(completion_id)
+    if match is None or (choice_count := int(match[2] or 1)) > MAX_CHOICE_COUNT:
+        raise create_not_found_error(completion_id)
+    return [match[1], *(derive_session_id(match[1], index) for index in range(1, choice_count))]
+
+
+def format_response_id(session_id: str, prefix: str = "resp_") -> str:
+    return prefix + session_id.removeprefix("sess-")
+
+
+def parse_response_id(response_id: str) -> str:
+    match = _RESPONSE_ID.fullmatch(response_id)
+    if match is None:
+        raise create_not_found_error(response_id)
+    return f"sess-{match[1]}"
+
+
+def create_not_found_error(public_id: str) -> ApiError:
+    return ApiError(404, "session_not_found", f"session {public_id[:100]!r} does not exist")
