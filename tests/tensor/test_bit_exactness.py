@@ -9,9 +9,11 @@ import llvmlite.binding
 import numpy as np
 import pytest
 
+from splitserve.tensor import graph as ops
+from splitserve.tensor.device import KvLayout
 from splitserve.tensor.kernels.compiler import hash_sources
 from splitserve.tensor.self_test import EXPECTED_DIGEST
-from tests.tensor.helpers import Transformer, create_device, run_ops
+from tests.tensor.helpers import Transformer, create_device, run_ops, set_nan_pool
 
 TOKEN_COUNT = 290
 LAYERS = range(3)
@@ -92,6 +94,18 @@ def test_shuffled_rows_of_several_sequences(model, inputs, expected):
         actual = run_ops(device, op_list, inputs[sequences, positions], **fields)
         assert_same_bits(actual, expected[sequences, positions])
         starts = ends
+
+
+@pytest.mark.parametrize("head_size", [4, 6])
+def test_extreme_rows_do_not_affect_the_rows_that_share_their_pass(head_size):
+    rows = np.random.default_rng(0).standard_normal((150, head_size)) * np.arange(150)[:, None]
+    rows[70, 0], rows[135] = np.inf, np.nan
+    device = create_device()
+    set_nan_pool(device, KvLayout(1, 160, 1, 1, head_size))
+    op_list = [ops.Input(head_size), ops.Attention(0, 0, 0, layer=0)]
+    single_rows = [run_ops(device, op_list, [row], positions=[i]) for i, row in enumerate(rows)]
+    assert np.isfinite(single_rows[:135]).all()
+    np.testing.assert_array_equal(run_ops(device, op_list, rows), np.vstack(single_rows))
 
 
 @pytest.mark.parametrize("thread_count", [1, 4])

@@ -11,10 +11,10 @@ import numpy as np
 import psutil
 import pytest
 
+from splitserve.tensor import executor
 from splitserve.tensor import graph as ops
 from splitserve.tensor.cpu import CpuDevice
 from splitserve.tensor.device import DeviceError, KvLayout
-from splitserve.tensor.executor import Executor
 from splitserve.tensor.self_test import EXPECTED_DIGEST
 from tests.tensor.helpers import (
     Transformer,
@@ -132,15 +132,15 @@ def test_memory_freed_during_a_run_stays_mapped(monkeypatch):
     digest = register_ops(device, Transformer().load_layers(device, range(2)))
     batch = create_batch(np.random.default_rng(0).standard_normal((100, 24)))
     expected = device.run_graph(digest, batch)
-    call_interpreter = Executor._call_interpreter
+    call_interpreter = executor.run_program
 
-    def free_memory_and_call(executor, run):
+    def free_memory_and_call(*arguments):
         for handle in device.list_buffers():
             device.free_buffer(handle)
         device.set_kv_pool(None)
-        return call_interpreter(executor, run)
+        return call_interpreter(*arguments)
 
-    monkeypatch.setattr(Executor, "_call_interpreter", free_memory_and_call)
+    monkeypatch.setattr(executor, "run_program", free_memory_and_call)
     assert device.run_graph(digest, batch) == expected
     assert device.memory_used == 0
 
@@ -203,3 +203,16 @@ def test_threads_that_share_one_cpu_survive_pauses():
             time.sleep(0.005)
             process.send_signal(signal.SIGCONT)
     assert (process.returncode, digests) == (0, [EXPECTED_DIGEST] * 40)
+
+
+@pytest.mark.parametrize("head_size", [4, 6, 40, 256])
+@pytest.mark.parametrize("block_size", [48, 50])
+def test_kv_copies_of_whole_groups_match_those_of_single_tokens(head_size, block_size):
+    device, layout = create_device(), KvLayout(3, block_size, 2, 3, head_size)
+    device.set_kv_pool(layout)
+    ranges = np.array([[2, 0, block_size], [1, 5, 41]], np.int32)
+    tokens = [(block, first + i, 1) for block, first, count in ranges for i in range(count)]
+    data = np.random.default_rng(0).bytes(len(tokens) * layout.token_bytes)
+    device.write_kv(ranges, data)
+    assert device.read_kv(np.array(tokens, np.int32)) == data
+    assert device.read_kv(ranges) == data

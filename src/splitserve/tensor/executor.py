@@ -1,17 +1,19 @@
 """Validation of a batch, and its run as one native call."""
 
+import struct
 import threading
 from array import array
+from itertools import accumulate
 
 import numpy as np
 
 from splitserve.tensor.device import Batch, DeviceError
 from splitserve.tensor.kernels.interpreter import SUCCESS
-from splitserve.tensor.kernels.library import RUN_PROGRAM, RUN_TASK
+from splitserve.tensor.kernels.library import RUN_TASK, run_program
 from splitserve.tensor.layout import round_up
-from splitserve.tensor.lowering import Program, pack_records
+from splitserve.tensor.lowering import Program
 from splitserve.tensor.memory import Region, get_address
-from splitserve.tensor.program import LANES, PREFETCH_GROUPS, IndexArray, Run
+from splitserve.tensor.program import LANES, PREFETCH_GROUPS, Run
 from splitserve.tensor.sampling import join_records
 from splitserve.tensor.thread_pool import ThreadPool
 from splitserve.tensor.validation import (
@@ -24,6 +26,7 @@ from splitserve.tensor.validation import (
 )
 
 _SCRATCH_INCREMENT = 2 * 2**20  # One huge page.
+_RUN_RECORD = struct.Struct(f"{len(Run._fields)}q")
 
 
 class Executor:
@@ -36,75 +39,86 @@ class Executor:
 
     def run_program(self, program: Program, batch: Batch) -> bytes:
         _check_shapes(program, batch)
-        # Private copies: the caller cannot change an index between its check and its use.
-        fields = {
-            "inputs": array("i", bytes(batch.inputs)),
-            "positions": array("i", batch.positions.tobytes()),
-            "output_rows": array("i", batch.output_rows.tobytes()),
-            "table_indices": array("i", batch.table_indices.tobytes()),
-            "block_tables": array("i", batch.block_tables.tobytes()),
-            "write_mask": array("B", batch.write_mask.tobytes()),
-            "sampling": array("B", join_records(batch.sampling if program.is_sampled else ())),
-        }
-        # The kernel checks the indices, because NumPy's reductions would release the GIL.
-        limits = _get_index_limits(program, batch)
-        index_arrays = pack_records(
-            IndexArray(*fields[name].buffer_info(), limit) for name, limit in limits
-        )
-
-        pool = program.kv_pool
         row_count, output_count = len(batch.positions), len(batch.output_rows)
         table_count, table_length = batch.block_tables.shape
-        groups_per_block = pool.layout.block_size // LANES if pool else 0
-        group_count = table_count * table_length * groups_per_block + PREFETCH_GROUPS
-        result_count = output_count if program.is_output_selected else row_count
+        # A private copy: the caller cannot change an index between its check and its use.
+        arrays = (
+            bytes(batch.inputs),
+            batch.positions.tobytes(),
+            batch.output_rows.tobytes(),
+            batch.table_indices.tobytes(),
+            batch.block_tables.tobytes(),
+            join_records(batch.sampling) if program.is_sampled else b"",
+            batch.write_mask.tobytes(),
+        )
+        data = array("B", b"".join(arrays))
+        inputs, positions, output_rows, table_indices, block_tables, sampling, write_mask, _ = (
+            accumulate(map(len, arrays), initial=get_address(data))
+        )
+
+        # `IndexArray` records. The kernel checks them, because NumPy would release the GIL.
+        checks = {"output_rows": (output_rows, output_count, row_count)}
+        position_limit, groups_per_block, group_bytes, block_bytes = MAX_POSITIONS, 0, 0, 0
+        if program.vocabulary_size is not None:
+            checks["inputs"] = inputs, row_count, program.vocabulary_size
+        if pool := program.kv_pool:
+            layout, group_bytes, block_bytes = pool.layout, pool.group_bytes, pool.page_bytes
+            checks["table_indices"] = table_indices, row_count, table_count
+            checks["block_tables"] = block_tables, table_count * table_length, layout.block_count
+            position_limit = min(position_limit, table_length * layout.block_size)
+            groups_per_block = layout.block_size // LANES
+        checks["positions"] = positions, row_count, position_limit
+        index_arrays = array("q", sum(checks.values(), ()))
 
         # Offsets in the scratch memory, which starts with the frames of all rows.
+        result_count = output_count if program.is_output_selected else row_count
         selected_frames = row_count * program.frame_bytes
         group_tables = selected_frames + output_count * program.selected_frame_bytes
+        group_count = table_count * table_length * groups_per_block + PREFETCH_GROUPS
         outputs = group_tables + 8 * group_count
         end = outputs + result_count * program.output_row_bytes
-        check_range("scratch size of the batch", end, 0, MAX_SCRATCH_BYTES)
 
         with self._lock:
             if end > self._scratch.size:
+                check_range("scratch size of the batch", end, 0, MAX_SCRATCH_BYTES)
                 self._scratch = Region(round_up(end, _SCRATCH_INCREMENT))
-            scratch = self._scratch.address
+            scratch, threads = self._scratch.address, self._threads
             run = Run(
                 instructions=get_address(program.instructions),
                 stages=get_address(program.stages),
                 stage_count=program.stage_count,
                 index_arrays=get_address(index_arrays),
-                index_array_count=len(limits),
+                index_array_count=len(checks),
                 row_count=row_count,
                 output_count=output_count,
+                inputs=inputs,
+                positions=positions,
+                output_rows=output_rows,
+                table_indices=table_indices,
+                block_tables=block_tables,
                 table_count=table_count,
                 table_length=table_length,
+                write_mask=write_mask,
+                sampling=sampling,
                 groups_per_block=groups_per_block,
-                group_bytes=pool.group_bytes if pool else 0,
+                group_bytes=group_bytes,
+                block_bytes=block_bytes,
                 group_tables=scratch + group_tables,
                 frames=scratch,
                 frame_bytes=program.frame_bytes,
                 selected_frames=scratch + selected_frames,
                 selected_frame_bytes=program.selected_frame_bytes,
                 outputs=scratch + outputs,
-                **{name: get_address(values) for name, values in fields.items()},
             )
-            status = self._call_interpreter(run)
+            record = _RUN_RECORD.pack(*run)
+            status = run_program(record, RUN_TASK.address, threads.address, threads.thread_count)
             if status == SUCCESS:
                 return bytes(self._scratch.view[outputs:end])
 
-        name, limit = limits[status]
-        index, value = next(item for item in enumerate(fields[name]) if not 0 <= item[1] < limit)
-        raise DeviceError(f"{name}[{index}] is {value}, expected 0 to {limit - 1}")
-
-    def _call_interpreter(self, run: Run) -> int:
-        """ctypes releases the GIL for the duration of this call."""
-        record, threads = array("q", run), self._threads
-        status: int = RUN_PROGRAM.ctypes(
-            get_address(record), RUN_TASK.address, threads.address, threads.thread_count
-        )
-        return status
+        name, (address, length, limit) = list(checks.items())[status]
+        values = np.frombuffer(data, np.int32, length, address - inputs)
+        index = np.argmax((values < 0) | (values >= limit))
+        raise DeviceError(f"{name}[{index}] is {values[index]}, expected 0 to {limit - 1}")
 
 
 def _check_shapes(program: Program, batch: Batch) -> None:
@@ -121,17 +135,3 @@ def _check_shapes(program: Program, batch: Batch) -> None:
     )
     if program.is_sampled:
         check_equal("sampling record count", len(batch.sampling), len(batch.output_rows))
-
-
-def _get_index_limits(program: Program, batch: Batch) -> list[tuple[str, int]]:
-    """Return the exclusive upper bound of each field that the program uses as an index."""
-    limits = [("output_rows", len(batch.positions))]
-    position_limit = MAX_POSITIONS
-    if program.vocabulary_size is not None:
-        limits.append(("inputs", program.vocabulary_size))
-    if program.kv_pool is not None:
-        layout = program.kv_pool.layout
-        table_count, table_length = batch.block_tables.shape
-        limits += [("table_indices", table_count), ("block_tables", layout.block_count)]
-        position_limit = min(position_limit, table_length * layout.block_size)
-    return [*limits, ("positions", position_limit)]

@@ -74,8 +74,8 @@ def lower_graph(
         write = Instruction(Opcode.WRITE_OUTPUT, output.width, source=offsets[-1])
         schedule.add_instruction(write, output.is_selected)
     return Program(
-        instructions=pack_records(schedule.instructions),
-        stages=pack_records(schedule.stages),
+        instructions=_pack_records(schedule.instructions),
+        stages=_pack_records(schedule.stages),
         stage_count=len(schedule.stages),
         frame_bytes=lowering.frames[False].stride,
         selected_frame_bytes=lowering.frames[True].stride,
@@ -89,7 +89,7 @@ def lower_graph(
     )
 
 
-def pack_records(records: Iterable[tuple[int, ...]]) -> "array[int]":
+def _pack_records(records: Iterable[tuple[int, ...]]) -> "array[int]":
     return array("q", itertools.chain.from_iterable(records))
 
 

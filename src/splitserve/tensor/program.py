@@ -9,9 +9,9 @@ LANES = PANEL_ROWS  # The float32 values in a vector, on every CPU.
 VECTOR_BYTES = 4 * LANES
 HALF_VECTOR_BYTES = 2 * LANES
 STRIP_PANELS = 4  # The weight panels in one part of a split matmul.
-HEADS_PER_PART = 2  # The query heads that share one pass over their KV head.
+HEADS_PER_PART = 4  # The query heads that can share one pass over their KV head.
 MAX_HEAD_SIZE = 256
-PREFETCH_GROUPS = 32  # How far attention prefetches, in groups of `LANES` tokens.
+PREFETCH_GROUPS = 32  # How far attention prefetches at most, in groups of `LANES` tokens.
 
 
 class Opcode(enum.IntEnum):
@@ -44,7 +44,7 @@ class Instruction(NamedTuple):
     bias: int = 0  # An address, or 0.
     bias_type: int = 0
     constants: int = 0  # The address of float64 values.
-    kv: int = 0  # The address of the layer's first KV head.
+    kv: int = 0  # The address of the layer's first KV head in block 0.
     kv_head_count: int = 0
     kv_head_bytes: int = 0
     first_part: int = 0  # The parts of its stage in which the instruction runs.
@@ -89,7 +89,8 @@ class Run(NamedTuple):
     sampling: int
     groups_per_block: int
     group_bytes: int
-    group_tables: int  # int64 [table, position // LANES]: the group's offset in a KV head.
+    block_bytes: int
+    group_tables: int  # int64 [table, position // LANES]: the group's offset from `Instruction.kv`.
     frames: int
     frame_bytes: int
     selected_frames: int
@@ -105,14 +106,23 @@ class Task(NamedTuple):
     part: int
 
 
-class KvCopy(NamedTuple):
-    """A copy between the KV pool and token-major data."""
+class Context(NamedTuple):
+    """The KV that one pass of attention reads."""
 
-    pool: int
-    head_count: int  # Of all layers together.
-    head_bytes: int
+    kv: int  # The address of the KV head.
     head_size: int
-    ranges: int  # The address of int64 pairs: first slot, end slot.
-    range_count: int
-    data: int
-    is_write: int
+    table: int  # The address of the sequence's group table.
+    next_table: int  # That of the next pass, for prefetching.
+    min_token_count: int  # Over the queries of the pass.
+    max_token_count: int
+
+
+class PoolShape(NamedTuple):
+    """A KV pool, for copies. `tensor.kv_pool` describes the layout."""
+
+    address: int
+    block_count: int
+    block_size: int
+    page_slots: int
+    head_count: int  # Of all layers together.
+    head_size: int

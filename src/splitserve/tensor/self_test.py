@@ -12,7 +12,7 @@ from splitserve.tensor.layout import STORAGE_DTYPES, WeightType, pack_weight
 from splitserve.tensor.sampling import SamplingParams
 
 # A kernel change that alters this digest also alters tokens, so old and new workers cannot mix.
-EXPECTED_DIGEST = "3c0f1fb8a826bb2f47465c97bf507512f5531b845c4061e1b606f790e4b15dce"
+EXPECTED_DIGEST = "1763c700793a42cfbfc06cc8695e4ea12f0d59feea8dce9deb88302f93de73f0"
 MEMORY_BYTES = 2**20
 
 _LAYOUT = KvLayout(block_count=9, block_size=64, layer_count=1, head_count=1, head_size=6)

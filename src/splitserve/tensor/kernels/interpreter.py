@@ -1,7 +1,7 @@
 """The interpreter of lowered programs. A whole run is one call, made without the GIL."""
 
 from splitserve.tensor.kernels import rowwise
-from splitserve.tensor.kernels.attention import attend_row
+from splitserve.tensor.kernels.attention import attend_rows
 from splitserve.tensor.kernels.compiler import kernel
 from splitserve.tensor.kernels.kv import build_group_tables, get_group_table, store_kv
 from splitserve.tensor.kernels.matmul import TILE_ROWS, multiply_matrix
@@ -78,6 +78,7 @@ def run_task(argument: int, task_index: int) -> int:
         row_count = run.output_count
     first_row, part = task_index // stage.part_count * task_rows, task_index % stage.part_count
     end_row = min(row_count, first_row + task_rows)
+    task = Task(frames, frame_bytes, first_row, end_row, part)
     positions, output_rows = view_int32(run.positions), view_int32(run.output_rows)
 
     for index in range(stage.first_instruction, stage.end_instruction):
@@ -85,7 +86,10 @@ def run_task(argument: int, task_index: int) -> int:
         if not op.first_part <= part < op.first_part + op.part_count:
             continue
         if op.opcode == Opcode.MATMUL:
-            multiply_matrix(op, Task(frames, frame_bytes, first_row, end_row, part))
+            multiply_matrix(op, task)
+            continue
+        if op.opcode == Opcode.ATTENTION:
+            attend_rows(op, run, task)
             continue
         for row in range(first_row, end_row):
             frame = frames + row * frame_bytes
@@ -108,8 +112,6 @@ def run_task(argument: int, task_index: int) -> int:
             elif op.opcode == Opcode.STORE_KV:
                 if view_uint8(run.write_mask)[row]:
                     store_kv(op, frame, get_group_table(run, row), positions[row])
-            elif op.opcode == Opcode.ATTENTION:
-                attend_row(op, frame, part, get_group_table(run, row), positions[row])
             elif op.opcode == Opcode.SWIGLU:
                 rowwise.apply_swiglu(op, frame)
             elif op.opcode == Opcode.ADD:

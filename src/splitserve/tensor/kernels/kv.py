@@ -1,4 +1,4 @@
-"""Writes to the KV pool, and copies in and out of it. `tensor.kv_pool` describes the layout.
+"""A run's group tables and writes to the KV pool. `tensor.kv_pool` describes the layout.
 
 Each store covers one element, so threads can write different tokens of a group concurrently.
 """
@@ -8,14 +8,13 @@ import numpy as np
 from splitserve.tensor.kernels.compiler import kernel
 from splitserve.tensor.kernels.pointers import (
     get_float_bits,
-    load_record,
     make_float,
     view_float32,
     view_int32,
     view_int64,
     view_uint16,
 )
-from splitserve.tensor.program import LANES, Instruction, KvCopy, Run
+from splitserve.tensor.program import LANES, Instruction, Run
 
 
 @kernel
@@ -36,10 +35,10 @@ def _encode_float16(value: float) -> int:
 def build_group_tables(run: Run) -> None:
     """Expand the block tables to groups, so that no other kernel depends on the block size."""
     for entry in range(run.table_count * run.table_length):
-        first_group = view_int32(run.block_tables)[entry] * run.groups_per_block
+        block = view_int32(run.block_tables)[entry]
         offsets = view_int64(run.group_tables + 8 * entry * run.groups_per_block)
         for group in range(run.groups_per_block):
-            offsets[group] = (first_group + group) * run.group_bytes
+            offsets[group] = block * run.block_bytes + group * run.group_bytes
 
 
 @kernel
@@ -58,21 +57,3 @@ def store_kv(op: Instruction, frame: int, group_table: int, position: int) -> No
         for index in range(head_size):
             slot[index * LANES] = _encode_float16(keys[head * head_size + index])
             slot[(head_size + index) * LANES] = _encode_float16(values[head * head_size + index])
-
-
-def copy_kv(address: int) -> int:
-    """Entry point: perform the `KvCopy` at `address`."""
-    copy = load_record(KvCopy, address, 0)
-    ranges, data, length = view_int64(copy.ranges), copy.data, 2 * copy.head_size
-    for index in range(copy.range_count):
-        for slot in range(ranges[2 * index], ranges[2 * index + 1]):
-            offset = 2 * (slot // LANES * LANES * length + slot % LANES)
-            for head in range(copy.head_count):
-                elements = view_uint16(copy.pool + head * copy.head_bytes + offset)
-                for element in range(length):
-                    if copy.is_write:
-                        elements[element * LANES] = view_uint16(data)[element]
-                    else:
-                        view_uint16(data)[element] = elements[element * LANES]
-                data += 2 * length
-    return 0
