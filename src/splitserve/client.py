@@ -237,6 +237,8 @@ async def _read_output(response: aiohttp.ClientResponse) -> Output:
     if chunk is None:
         raise aiohttp.ClientPayloadError("the stream ended without a finish_reason")
     choice, usage = chunk["choices"][0], None
+    if choice["index"] != 0:  # Every choice's first chunk precedes all tokens.
+        raise GatewayError("unsupported_parameter", "n must be 1: this client reads one choice")
     # Every resume repeats the final chunk, so it is returned only once the stream is complete.
     while choice["finish_reason"] and (usage_chunk := await _read_chunk(response)):
         usage = usage_chunk["usage"]

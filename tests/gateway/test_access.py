@@ -101,6 +101,8 @@ async def test_https_in_front_of_mutual_tls(harness, tmp_path):
     context = ssl.create_default_context(cafile=credentials.ca_file)
     async with AsyncClient(url, ssl_context=context) as client:
         assert (await client.complete_prompt("hello", max_tokens=3)).position == 3
+        outputs = [output async for output in client.stream_completion("hello", max_tokens=3)]
+        assert outputs[-1].position == 3
     await harness.stop_gateway(url)
     coordinator.close()
 

@@ -3,7 +3,9 @@
 import json
 
 import openai
+import pytest
 
+from splitserve.client import AsyncClient, GatewayError
 from tests.gateway.fake_coordinator import compute_tokens
 from tests.gateway.harness import SEED, read_error, wait_until
 
@@ -110,3 +112,9 @@ async def test_session_routes_apply_to_every_choice(harness):
 async def test_choice_count_is_validated(harness):
     for value in (0, 17, 1.5, True, "2"):
         assert await read_error(await harness.post_completion(n=value)) == (400, "invalid_value")
+
+
+async def test_python_client_does_not_mix_choices(harness):
+    async with AsyncClient(harness.url) as client:
+        with pytest.raises(GatewayError, match="n must be 1"):
+            await client.complete_prompt("hello", n=2)
