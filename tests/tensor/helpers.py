@@ -23,10 +23,14 @@ def upload_weight(device, values, weight_type=WeightType.F32):
         rounded = (stored.astype(np.uint32) << 16).view(np.float32)
     else:
         stored = rounded = values.astype(STORAGE_DTYPES[weight_type])
+    return upload_stored(device, stored, weight_type, values.shape), rounded.astype(np.float64)
+
+
+def upload_stored(device, stored, weight_type, shape):
     handle, data = f"weight{len(device.list_buffers())}", pack_weight(stored, weight_type)
     device.allocate_buffer(handle, len(data))
     device.write_buffer(handle, 0, data)
-    return Weight(handle, 0, weight_type, *values.shape), rounded.astype(np.float64)
+    return Weight(handle, 0, weight_type, *shape)
 
 
 def create_batch(inputs, sampling=(), **fields):

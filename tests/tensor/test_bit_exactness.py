@@ -113,14 +113,16 @@ def test_self_test_has_the_expected_digest(thread_count):
     assert create_device(thread_count).run_self_test() == EXPECTED_DIGEST
 
 
-# The self-test, every float16 value, and each model's hidden states.
+# The self-test, every float16 value, the largest quants, and each model's hidden states.
 DIGEST_SCRIPT = """
 import zlib
 import numpy as np
-from tests.tensor import helpers, test_bit_exactness, test_ops
+from tests.tensor import helpers, test_bit_exactness, test_ops, test_quantized
 
 print(helpers.create_device().run_self_test())
 test_ops.test_every_float16_weight_decodes_exactly(helpers.create_device())
+for weight_type in test_quantized.BLOCK_FORMATS:
+    test_quantized.test_largest_quants_do_not_overflow(weight_type)
 for model in test_bit_exactness.MODELS:
     rows = np.random.default_rng(0).standard_normal((270, model.width))
     print(zlib.crc32(test_bit_exactness.run_sequence(model, rows, [0], chunk_size=89)))

@@ -11,9 +11,11 @@ from typing import assert_never
 from splitserve.tensor import graph as ops
 from splitserve.tensor.graph import Graph, Op, Weight
 from splitserve.tensor.kv_pool import KvPool
-from splitserve.tensor.layout import round_up
+from splitserve.tensor.layout import BLOCK_FORMATS, get_packed_size, round_up
 from splitserve.tensor.memory import Region, get_address
 from splitserve.tensor.program import (
+    ACTIVATION_BYTES,
+    GROUP_COLUMNS,
     HEADS_PER_PART,
     LANES,
     STRIP_PANELS,
@@ -62,7 +64,7 @@ def lower_graph(
         frame = lowering.frames[shape.is_selected]
         offsets.append(frame.allocate_value(shape.width))
         operands = [offsets[operand] for operand in op.operands]
-        for instruction in lowering.lower_op(op, shape.width, offsets[index], operands):
+        for instruction in lowering.lower_op(op, shape, offsets[index], operands):
             schedule.add_instruction(instruction, shape.is_selected)
         for operand in set(op.operands):
             if last_uses.get(operand) == index:
@@ -98,6 +100,7 @@ class _Frame:
 
     def __init__(self) -> None:
         self._size = 0
+        self.quantized_copies: dict[int, tuple[int, int]] = {}  # A value's offset: offset, width.
         self._free_offsets: defaultdict[int, list[int]] = defaultdict(list)
 
     @property
@@ -114,6 +117,8 @@ class _Frame:
 
     def free_value(self, offset: int, width: int) -> None:
         self._free_offsets[width].append(offset)
+        if copy := self.quantized_copies.pop(offset, None):
+            self.free_value(*copy)
 
 
 class _Schedule:
@@ -161,28 +166,23 @@ class _Lowering:
         self._rotations: dict[tuple[float, ...], int] = {}
 
     def lower_op(
-        self, op: Op, width: int, target: int, operands: list[int]
+        self, op: Op, shape: Shape, target: int, operands: list[int]
     ) -> Iterator[Instruction]:
         source, operand, *_ = *operands, 0, 0
+        width = shape.width
         create = partial(Instruction, width=width, target=target, source=source, operand=operand)
         match op:
             case ops.Input():
                 yield create(Opcode.READ_INPUT)
             case ops.Embedding():
-                yield create(Opcode.EMBEDDING, **self._bind_weight("weight", op.weight))
+                yield create(Opcode.EMBEDDING, **self._bind_matrix(op.weight))
             case ops.RmsNorm():
                 epsilon = self._store_constants([op.epsilon])
                 weight = self._bind_weight("weight", op.weight)
                 yield create(Opcode.RMS_NORM, constants=epsilon, **weight)
             case ops.Matmul():
-                is_split = width * op.weight.column_count >= _MIN_SPLIT_ELEMENTS
-                yield create(
-                    Opcode.MATMUL,
-                    inner_size=op.weight.column_count,
-                    part_count=-(-width // (STRIP_PANELS * LANES)) if is_split else 1,
-                    **self._bind_weight("weight", op.weight),
-                    **(self._bind_weight("bias", op.bias) if op.bias else {}),
-                )
+                frame = self.frames[shape.is_selected]
+                yield from self._lower_matmul(op, frame, create(Opcode.MATMUL))
             case ops.Rope():
                 yield from self._lower_rope(op.frequencies, create(Opcode.ROPE))
             case ops.Attention():
@@ -197,6 +197,26 @@ class _Lowering:
                 yield create(Opcode.SAMPLE)
             case _:
                 assert_never(op)
+
+    def _lower_matmul(
+        self, op: ops.Matmul, frame: _Frame, matmul: Instruction
+    ) -> Iterator[Instruction]:
+        source, column_count = matmul.source, op.weight.column_count
+        if op.weight.type in BLOCK_FORMATS:
+            if source not in frame.quantized_copies:  # All matmuls of a value share one copy.
+                width = column_count // GROUP_COLUMNS * ACTIVATION_BYTES // 4
+                target = frame.allocate_value(width)
+                frame.quantized_copies[source] = target, width
+                yield Instruction(Opcode.QUANTIZE, column_count, target, source)
+            source, _ = frame.quantized_copies[source]
+        is_split = matmul.width * column_count >= _MIN_SPLIT_ELEMENTS
+        yield matmul._replace(
+            source=source,
+            inner_size=column_count,
+            part_count=-(-matmul.width // (STRIP_PANELS * LANES)) if is_split else 1,
+            **self._bind_matrix(op.weight),
+            **(self._bind_weight("bias", op.bias) if op.bias else {}),
+        )
 
     def _lower_rope(
         self, frequencies: tuple[float, ...], rope: Instruction
@@ -231,6 +251,13 @@ class _Lowering:
         region = self._buffers[weight.buffer]
         self.allocations.append(region)
         return {field: region.address + weight.offset, f"{field}_type": weight.type}
+
+    def _bind_matrix(self, weight: Weight) -> dict[str, int]:
+        block = BLOCK_FORMATS.get(weight.type)
+        return self._bind_weight("weight", weight) | {
+            "quant_bits": block.quant_bits if block else 0,
+            "panel_bytes": get_packed_size(weight.type, LANES, weight.column_count),
+        }
 
     def _store_constants(self, values: Iterable[float]) -> int:
         constants = array("d", values)

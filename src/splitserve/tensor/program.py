@@ -11,6 +11,9 @@ HALF_VECTOR_BYTES = 2 * LANES
 STRIP_PANELS = 4  # The weight panels in one part of a split matmul.
 HEADS_PER_PART = 4  # The query heads that can share one pass over their KV head.
 MAX_HEAD_SIZE = 256
+MAX_TASK_ROWS = 96
+GROUP_COLUMNS = 32  # The activations that share a scale in a quantized matmul.
+ACTIVATION_BYTES = 48  # Of one such group.
 PREFETCH_GROUPS = 32  # How far attention prefetches at most, in groups of `LANES` tokens.
 
 
@@ -20,6 +23,7 @@ class Opcode(enum.IntEnum):
     SELECT_ROWS = enum.auto()
     EMBEDDING = enum.auto()
     RMS_NORM = enum.auto()
+    QUANTIZE = enum.auto()
     MATMUL = enum.auto()
     ROTATIONS = enum.auto()
     ROPE = enum.auto()
@@ -41,6 +45,8 @@ class Instruction(NamedTuple):
     inner_size: int = 0  # The column count of a matmul, or the head size.
     weight: int = 0  # An address.
     weight_type: int = 0
+    quant_bits: int = 0  # 0 unless the weight is quantized.
+    panel_bytes: int = 0
     bias: int = 0  # An address, or 0.
     bias_type: int = 0
     constants: int = 0  # The address of float64 values.

@@ -8,11 +8,11 @@ import numpy as np
 from splitserve.tensor import graph as ops
 from splitserve.tensor.device import Batch, Device, KvLayout
 from splitserve.tensor.graph import Graph, Weight, compute_rope_frequencies, encode_graph
-from splitserve.tensor.layout import STORAGE_DTYPES, WeightType, pack_weight
+from splitserve.tensor.layout import BLOCK_FORMATS, STORAGE_DTYPES, WeightType, pack_weight
 from splitserve.tensor.sampling import SamplingParams
 
 # A kernel change that alters this digest also alters tokens, so old and new workers cannot mix.
-EXPECTED_DIGEST = "1763c700793a42cfbfc06cc8695e4ea12f0d59feea8dce9deb88302f93de73f0"
+EXPECTED_DIGEST = "d0e58bc6336354a04997bafb3fb5b49850a538d7e68aeb87648b1fb9dd8cabb4"
 MEMORY_BYTES = 2**20
 
 _LAYOUT = KvLayout(block_count=9, block_size=64, layer_count=1, head_count=1, head_size=6)
@@ -46,7 +46,21 @@ def compute_digest(device: Device) -> str:
     graph.add_op(ops.Sample(graph.add_op(ops.Matmul(selected, head))))
     hasher.update(device.run_graph(device.register_graph(encode_graph(graph)), batch))
     hasher.update(device.read_kv(np.array([[1, 0, _LAYOUT.block_size]], np.int32)))
+    hasher.update(_run_quantized_ops(device))
     return hasher.hexdigest()
+
+
+def _run_quantized_ops(device: Device) -> bytes:
+    """Return the sum of one matmul of each quantized type, for three embedded tokens."""
+    graph = Graph()
+    embedded = graph.add_op(ops.Embedding(_create_weight(device, WeightType.Q6_K, _WIDTH, 256)))
+    weights = (_create_weight(device, weight_type, _WIDTH, 256) for weight_type in BLOCK_FORMATS)
+    total, *products = (graph.add_op(ops.Matmul(embedded, weight)) for weight in weights)
+    for product in products:
+        total = graph.add_op(ops.Add(total, product))
+    rows = np.arange(3, dtype=np.int32)
+    batch = Batch(rows.tobytes(), rows, rows, rows[None], np.zeros(3, np.bool_), rows, [])
+    return device.run_graph(device.register_graph(encode_graph(graph)), batch)
 
 
 def _build_layer(device: Device) -> Graph:
@@ -74,14 +88,21 @@ def _build_layer(device: Device) -> Graph:
 
 
 def _create_weight(device: Device, weight_type: WeightType, *shape: int) -> Weight:
-    """Upload multiples of 1/128, which are exact in every type. They come from a hash function
-    because NumPy's generators may change between versions.
-    """
+    """Upload values from a hash function: NumPy's generators may change between versions."""
     handle = f"weight{len(device.list_buffers())}"
-    integers = np.frombuffer(blake3.blake3(handle.encode()).digest(math.prod(shape)), np.int8)
-    values = integers.reshape(shape).astype(np.float32) / np.float32(128)
-    stored = values.view(np.uint32) >> 16 if weight_type is WeightType.BF16 else values
-    data = pack_weight(stored.astype(STORAGE_DTYPES[weight_type]), weight_type)
+    hasher = blake3.blake3(handle.encode())
+    if block := BLOCK_FORMATS.get(weight_type):
+        size = math.prod(shape) // block.column_count * block.source.itemsize
+        blocks = np.frombuffer(hasher.digest(size), block.source).copy()
+        for field in {"scale", "minimum"}.intersection(block.source.names or ()):
+            blocks[field] = blocks[field] & 0x83FF | 0x1000  # Finite, and of similar magnitude.
+        stored = blocks.view(np.uint8).reshape(shape[0], -1)
+    else:  # Multiples of 1/128 are exact in every type.
+        integers = np.frombuffer(hasher.digest(math.prod(shape)), np.int8)
+        values = integers.reshape(shape).astype(np.float32) / np.float32(128)
+        bits = values.view(np.uint32) >> 16 if weight_type is WeightType.BF16 else values
+        stored = bits.astype(STORAGE_DTYPES[weight_type])
+    data = pack_weight(stored, weight_type)
     device.allocate_buffer(handle, len(data))
     device.write_buffer(handle, 0, data)
     return Weight(handle, 0, weight_type, *shape)

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from splitserve.tensor import graph as ops
 from splitserve.tensor.device import DeviceError, KvLayout
 from splitserve.tensor.graph import GRAPH_VERSION, Graph, Op, Weight
-from splitserve.tensor.layout import WEIGHT_ALIGNMENT, get_packed_size
+from splitserve.tensor.layout import BLOCK_FORMATS, WEIGHT_ALIGNMENT, get_packed_size
 from splitserve.tensor.program import LANES, MAX_HEAD_SIZE
 
 MAX_GRAPH_BYTES = 4 * 2**20
@@ -153,6 +153,8 @@ class _Validator:
             raise DeviceError(f"{name}.buffer {handle!r} is not allocated")
         check_range(f"{name}.row_count", weight.row_count, 1, MAX_WIDTH)
         check_range(f"{name}.column_count", weight.column_count, 1, MAX_WIDTH)
+        if block := BLOCK_FORMATS.get(weight.type):
+            _check_multiple(f"{name}.column_count", weight.column_count, block.column_count)
         size = get_packed_size(weight.type, weight.row_count, weight.column_count)
         check_range(f"{name} size", size, 1, buffer_size)
         check_range(f"{name}.offset", weight.offset, 0, buffer_size - size)

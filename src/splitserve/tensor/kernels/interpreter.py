@@ -1,6 +1,6 @@
 """The interpreter of lowered programs. A whole run is one call, made without the GIL."""
 
-from splitserve.tensor.kernels import rowwise
+from splitserve.tensor.kernels import quantized, rowwise
 from splitserve.tensor.kernels.attention import attend_rows
 from splitserve.tensor.kernels.compiler import kernel
 from splitserve.tensor.kernels.kv import build_group_tables, get_group_table, store_kv
@@ -14,12 +14,19 @@ from splitserve.tensor.kernels.pointers import (
     view_uint8,
 )
 from splitserve.tensor.kernels.sampler import sample_token
-from splitserve.tensor.program import IndexArray, Instruction, Opcode, Run, Stage, Task
+from splitserve.tensor.program import (
+    MAX_TASK_ROWS,
+    IndexArray,
+    Instruction,
+    Opcode,
+    Run,
+    Stage,
+    Task,
+)
 from splitserve.tensor.sampling import RECORD_BYTES
 
 SUCCESS = -1
 _TASKS_PER_THREAD = 4  # More tasks balance uneven rows better; fewer reuse the weights better.
-_MAX_TASK_ROWS = 16 * TILE_ROWS
 
 
 @kernel
@@ -34,12 +41,12 @@ def _is_in_range(array: IndexArray) -> bool:
 @kernel
 def _choose_task_rows(row_count: int, part_count: int, thread_count: int) -> int:
     if thread_count == 1:
-        return _MAX_TASK_ROWS
+        return MAX_TASK_ROWS
     range_count = (thread_count * _TASKS_PER_THREAD + part_count - 1) // part_count
     task_rows = max(1, (row_count + range_count - 1) // range_count)
     if part_count > 1 or task_rows > 4:
         task_rows = (task_rows + TILE_ROWS - 1) // TILE_ROWS * TILE_ROWS
-    return min(task_rows, _MAX_TASK_ROWS)
+    return min(task_rows, MAX_TASK_ROWS)
 
 
 def run_program(run_address: int, task_function: int, pool: int, thread_count: int) -> int:
@@ -101,6 +108,10 @@ def run_task(argument: int, task_index: int) -> int:
             elif op.opcode == Opcode.SELECT_ROWS:
                 source_frame = run.frames + output_rows[row] * run.frame_bytes
                 rowwise.copy_row(target, source_frame + op.source, op.width)
+            elif op.opcode == Opcode.QUANTIZE:
+                quantized.quantize_row(op, frame)
+            elif op.opcode == Opcode.EMBEDDING and op.quant_bits:
+                quantized.embed_token(op, frame, view_int32(run.inputs)[row])
             elif op.opcode == Opcode.EMBEDDING:
                 rowwise.embed_token(op, frame, view_int32(run.inputs)[row])
             elif op.opcode == Opcode.RMS_NORM:

@@ -1,7 +1,8 @@
-"""Matrix multiplication. Each output is one chain of fused multiply-adds in column order."""
+"""Matrix multiplication. With float weights, an output is one chain of FMAs in column order."""
 
 from collections.abc import Callable
 
+from splitserve.tensor.kernels import quantized
 from splitserve.tensor.kernels.compiler import HAS_WIDE_REGISTERS, kernel
 from splitserve.tensor.kernels.tiles import (
     add_outer_product,
@@ -54,12 +55,7 @@ _multiply_one_row = _build_strip_kernel(1)
 
 
 @kernel
-def multiply_matrix(op: Instruction, task: Task) -> None:
-    first_panel, end_panel = 0, (op.width + LANES - 1) // LANES
-    if op.part_count > 1:
-        first_panel = (task.part - op.first_part) * STRIP_PANELS
-        end_panel = min(end_panel, first_panel + STRIP_PANELS)
-
+def _multiply_panels(op: Instruction, task: Task, first_panel: int, end_panel: int) -> None:
     # Rows are the inner loop, so that a strip of weights is read from memory once.
     for panel in range(first_panel, end_panel, STRIP_PANELS):
         end = min(end_panel, panel + STRIP_PANELS)
@@ -79,6 +75,18 @@ def multiply_matrix(op: Instruction, task: Task) -> None:
                 _multiply_one_row(op, frame, task.frame_bytes, panel, end)
                 row += 1
 
+
+@kernel
+def multiply_matrix(op: Instruction, task: Task) -> None:
+    first_panel, end_panel = 0, (op.width + LANES - 1) // LANES
+    if op.part_count > 1:
+        first_panel = (task.part - op.first_part) * STRIP_PANELS
+        end_panel = min(end_panel, first_panel + STRIP_PANELS)
+
+    if op.quant_bits:
+        quantized.multiply_panels(op, task, first_panel, end_panel)
+    else:
+        _multiply_panels(op, task, first_panel, end_panel)
     if op.bias:
         for panel in range(first_panel, end_panel):
             bias = load_weights(op.bias, op.bias_type, panel, 0, 1)

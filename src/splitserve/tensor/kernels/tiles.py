@@ -72,7 +72,7 @@ def emit_fma(builder: Builder, left: Value, right: Value, addend: Value) -> Valu
     return emit_call(builder, f"llvm.fma.v{LANES}f32", VECTOR, left, right, addend)
 
 
-def _emit_maximum(builder: Builder, left: Value, right: Value) -> Value:
+def emit_maximum(builder: Builder, left: Value, right: Value) -> Value:
     return builder.select(builder.fcmp_ordered(">", left, right), left, right)
 
 
@@ -154,7 +154,7 @@ def _divide_tiles(builder: Builder, left: Tile, right: Tile) -> Tile:
 @intrinsic(TILE, TILE, TILE)
 def select_maximum(builder: Builder, left: Tile, right: Tile) -> Tile:
     """A NaN in either operand selects `right`."""
-    return [_emit_maximum(builder, *pair) for pair in _pair_vectors(left, right)]
+    return [emit_maximum(builder, *pair) for pair in _pair_vectors(left, right)]
 
 
 @intrinsic(TILE, TILE, TILE, TILE)
@@ -176,7 +176,7 @@ def is_any_greater(builder: Builder, left: Tile, right: Tile) -> Value:
 def fold_maximum(builder: Builder, maxima: Tile, tile: Tile) -> Tile:
     """Raise `maxima[j]` to each `tile[i, j]` that is not NaN."""
     for index, vector in enumerate(tile):
-        maxima[index % len(maxima)] = _emit_maximum(builder, vector, maxima[index % len(maxima)])
+        maxima[index % len(maxima)] = emit_maximum(builder, vector, maxima[index % len(maxima)])
     return maxima
 
 
@@ -231,7 +231,7 @@ def sum_vectors(builder: Builder, tile: Tile, count: int) -> Tile:
 @intrinsic(TILE, TILE)
 def reduce_maximum(builder: Builder, tile: Tile) -> Tile:
     """Set every lane to the maximum of its vector."""
-    return [_emit_reduction(builder, vector, _emit_maximum) for vector in tile]
+    return [_emit_reduction(builder, vector, emit_maximum) for vector in tile]
 
 
 @intrinsic(float32, TILE)
@@ -240,7 +240,7 @@ def get_first_lane(builder: Builder, tile: Tile) -> Value:
 
 
 def _emit_exp2(builder: Builder, vector: Value, coefficients: tuple[float, ...]) -> Value:
-    clamped = _emit_maximum(builder, vector, VECTOR(-EXP2_LIMIT))
+    clamped = emit_maximum(builder, vector, VECTOR(-EXP2_LIMIT))
     biased = builder.fadd(clamped, VECTOR(ROUNDING_BIAS))
     rounded = builder.fsub(biased, VECTOR(ROUNDING_BIAS))
     if HAS_WIDE_REGISTERS:  # The same bits in fewer instructions, here and below.

@@ -1,6 +1,6 @@
-"""Decoding of packed weights. No other kernel module knows the weight types."""
+"""Decoding of packed floating-point weights."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from numba.core.types import int64
@@ -46,26 +46,40 @@ _DECODERS: dict[WeightType, Callable[[Builder, Value, Value], Value]] = {
 }
 
 
-@intrinsic(TILE, int64, int64, int64, int64, CONSTANT)
-def load_weights(
-    builder: Builder, address: Value, weight_type: Value, index: Value, stride: Value, count: int
+def emit_type_switch(
+    builder: Builder,
+    weight_type: Value,
+    cases: Iterable[WeightType],
+    emit_case: Callable[[WeightType], Tile],
 ) -> Tile:
-    """Decode the panel columns `index + i * stride`; an index is `panel * column_count + column`.
-
-    The type is a run-time value, so that each kernel is compiled once for all types.
-    """
+    """The type is a run-time value, so that each kernel is compiled once for all types."""
     invalid, end = builder.append_basic_block(), builder.append_basic_block()
     switch = builder.switch(weight_type, invalid)
     builder.position_at_end(invalid)
     builder.unreachable()
-    builder.position_at_end(end)
-    tile = [builder.phi(VECTOR) for _ in range(count)]
-    for case, decode in _DECODERS.items():
+    tiles, blocks = [], []
+    for case in cases:
         builder.position_at_end(builder.append_basic_block())
         switch.add_case(I64(case.value), builder.block)
-        for step, phi in enumerate(tile):
-            column = builder.add(index, builder.mul(stride, I64(step)))
-            phi.add_incoming(decode(builder, address, column), builder.block)
+        tiles.append(emit_case(case))
+        blocks.append(builder.block)
         builder.branch(end)
     builder.position_at_end(end)
-    return tile
+    result = [builder.phi(VECTOR) for _ in tiles[0]]
+    for tile, block in zip(tiles, blocks, strict=True):
+        for phi, vector in zip(result, tile, strict=True):
+            phi.add_incoming(vector, block)
+    return result
+
+
+@intrinsic(TILE, int64, int64, int64, int64, CONSTANT)
+def load_weights(
+    builder: Builder, address: Value, weight_type: Value, index: Value, stride: Value, count: int
+) -> Tile:
+    """Decode the panel columns `index + i * stride`, counted through all panels."""
+    columns = [builder.add(index, builder.mul(stride, I64(step))) for step in range(count)]
+
+    def emit_case(case: WeightType) -> Tile:
+        return [_DECODERS[case](builder, address, column) for column in columns]
+
+    return emit_type_switch(builder, weight_type, _DECODERS, emit_case)
