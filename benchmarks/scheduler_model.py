@@ -141,6 +141,7 @@ class World:
         self.workers = [TimedWorker(self, worker_id) for worker_id in range(12)]
         record = create_cluster_record("", self.placement, {w.name: "" for w in self.workers})
         self.log = SimulatedLog(self.engine, self.rng, encode_cluster_record(record))
+        self.device_connections = {}
         self.leader = SimulatedCoordinator(self)
         self.clients = [Users(self)]
 

@@ -27,7 +27,7 @@ from splitserve.tokenlog.entries import (
     SessionFinished,
     SessionOpened,
     StoredSession,
-    TokenAppended,
+    TokensAppended,
 )
 from splitserve.tokenlog.etcd import EtcdClient
 from splitserve.tokenlog.log import TokenLog
@@ -55,7 +55,7 @@ class Workload:
         for _ in range(TOKENS_PER_STEP):
             session = self.sessions.popleft()
             session.token_ids.append(self.generator.randrange(VOCABULARY_SIZE))
-            yield TokenAppended(session.tag, len(session.token_ids), session.token_ids[-1])
+            yield TokensAppended([session.tag], [len(session.token_ids)], session.token_ids[-1:])
             if self.generator.random() > 1 / MEAN_ANSWER_LENGTH:
                 self.sessions.append(session)
                 continue

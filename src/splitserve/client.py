@@ -131,6 +131,10 @@ class AsyncClient:
         path = f"/admin/workers/{quote(name, safe='')}/{action}"
         await self._fetch_json("POST", path, {"address": address})
 
+    async def change_group(self, action: str, index: int) -> None:
+        """Start to `add` or `drain` a replica group. The client's key must be the admin key."""
+        await self._fetch_json("POST", f"/admin/groups/{index}/{action}")
+
     async def _fetch_json(self, method: str, path: str, body: Json | None = None) -> Json:
         retries = _RetryState(self)
         while True:
@@ -320,6 +324,7 @@ class Client:
     delete_session = _wrap_call(AsyncClient.delete_session)
     get_status = _wrap_call(AsyncClient.get_status)
     change_worker = _wrap_call(AsyncClient.change_worker)
+    change_group = _wrap_call(AsyncClient.change_group)
 
     async def _run_loop(self) -> None:
         self._loop = asyncio.get_running_loop()

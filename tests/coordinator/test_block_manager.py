@@ -93,7 +93,7 @@ def test_adopted_blocks_match_once_labelled_and_orphans_are_dropped():
     pool = Pool(term=2)
     for header in headers:
         pool.inventory.reset_block(header.block, header.generation)
-    assert pool.blocks.adopt_blocks([headers[3], headers[1], headers[0]]) == [sequence.tag]
+    assert pool.blocks.adopt_blocks([headers[3], headers[1], headers[0]]) == {sequence.tag: 2}
     assert pool.inventory.generations[headers[3].block] == 0
     assert pool.match_tokens(range(17)).length == 0
     pool.blocks.label_blocks(sequence)

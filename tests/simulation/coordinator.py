@@ -1,5 +1,6 @@
 """Runs one term of the production coordinator core."""
 
+import math
 from copy import deepcopy
 from dataclasses import dataclass
 
@@ -7,22 +8,28 @@ from splitserve.coordinator import interface as events
 from splitserve.coordinator.clock import TICK_INTERVAL_S
 from splitserve.coordinator.cluster_state import decode_cluster_record
 from splitserve.coordinator.core import CoordinatorCore
+from splitserve.coordinator.group_handle import GroupFailedError
 from splitserve.rpc.worker_messages import Hello
+from splitserve.tokenlog.entries import EpochAdvanced
 from splitserve.worker.interface import CommandError
 from tests.simulation.engine import Process
+from tests.simulation.group import SimulatedGroup
 from tests.simulation.model import VOCAB_SIZE
-from tests.simulation.worker import alter_message
 
 
 @dataclass(eq=False)
-class ControlConnection:
+class DeviceConnection:
     coordinator: "SimulatedCoordinator"
     worker: Process
     procedure: object = None
 
+    @property
+    def is_open(self):
+        return self.coordinator.world.device_connections.get(self.worker) is self
+
     def reset(self):
-        if self.worker.connection is self:
-            self.worker.connection = None
+        if self.is_open:
+            del self.coordinator.world.device_connections[self.worker]
         self.coordinator.call_later(0.001, self.coordinator.handle_reset, self)
 
 
@@ -31,6 +38,8 @@ class SimulatedCoordinator(Process):
         super().__init__(world.engine, "coordinator")
         self.world = world
         self.term = world.log.start_term()
+        self.groups = {}
+        self._join_epochs = {}
         self._connections = {}
         self._entries = []
         self._committed_count = 0
@@ -44,7 +53,22 @@ class SimulatedCoordinator(Process):
         self.call_repeatedly(0.2, self._start_commit)
 
     def dispatch_event(self, event):
-        self.core.handle_event(event, self.engine.now)
+        try:
+            self.core.handle_event(event, self.engine.now)
+        except GroupFailedError:
+            self.kill()
+
+    def kill(self):
+        for process in (self, *self.groups.values()):
+            process.is_alive = False
+
+    def pause_with_groups(self, duration_s):
+        for process in (self, *self.groups.values()):
+            process.pause_for(duration_s)
+
+    def is_fenced(self, worker_id, epoch):
+        """Judge by the entries handed to the log, apart from the state of either core."""
+        return epoch < self._join_epochs.get(worker_id, math.inf)
 
     def handle_reset(self, connection):
         worker_id = connection.worker.worker_id
@@ -52,15 +76,9 @@ class SimulatedCoordinator(Process):
             self._connections[worker_id] = None
             self.dispatch_event(events.WorkerDisconnected(worker_id, "connection reset"))
 
-    def receive_worker_message(self, connection, message, origin):
-        worker_id = connection.worker.worker_id
-        worker = self.core.membership.workers.get(worker_id)
-        # Stricter than TCP: a fenced worker's messages arrive even after its connection closed.
-        if not worker or not worker.record.is_member or origin.epoch < worker.join_epoch:
-            message = alter_message(message)
-        elif self._connections.get(worker_id) is not connection:
-            return
-        self.dispatch_event(events.WorkerMessage(worker_id, *origin, message))
+    def receive_group_message(self, group, message):
+        if self.groups.get(group.index) is group:
+            self.dispatch_event(events.GroupMessage(group.index, message))
 
     def _open_connections(self):
         for worker_id, connection in list(self._connections.items()):
@@ -72,9 +90,10 @@ class SimulatedCoordinator(Process):
                 worker.core.handle_hello(Hello("cluster", self.term), has_coordinator=False)
             except CommandError:
                 continue
-            if worker.connection:
-                worker.connection.reset()
-            worker.connection = self._connections[worker_id] = ControlConnection(self, worker)
+            if previous := self.world.device_connections.get(worker):
+                previous.reset()
+            self._connections[worker_id] = DeviceConnection(self, worker)
+            self.world.device_connections[worker] = self._connections[worker_id]
             self.dispatch_event(events.WorkerConnected(worker_id, worker.incarnation, 1))
 
     def _start_commit(self):
@@ -83,8 +102,10 @@ class SimulatedCoordinator(Process):
             self.call_later(0.001, finish_commit, is_leader, len(entries))
 
         def finish_commit(is_leader, entry_count):
-            self.is_alive, self._is_committing = is_leader, False
-            if is_leader:
+            self._is_committing = False
+            if not is_leader:
+                self.kill()
+            else:
                 self._committed_count += entry_count
                 self.dispatch_event(events.EntriesCommitted(self._committed_count))
                 self.append_entries([])
@@ -114,10 +135,18 @@ class SimulatedCoordinator(Process):
         procedure = connection.procedure = object()
 
         def assign_slot():
-            if worker.connection is connection:
+            if connection.is_open:
+                handle = worker.core.membership.kv_pool = (
+                    f"{slot.group}.{slot.shard}" if slot else ""
+                )
                 worker.assign_slot(slot)
                 if slot:
-                    send(worker, self, report_progress, events.KvPoolReady(worker_id, "graph"))
+                    send(
+                        worker,
+                        self,
+                        report_progress,
+                        events.KvPoolReady(worker_id, handle, "graph"),
+                    )
                     arguments = worker, self, report_progress, events.WeightsReady(worker_id)
                     worker.call_later(self.world.rng.uniform(0, 0.2), send, *arguments)
 
@@ -127,12 +156,15 @@ class SimulatedCoordinator(Process):
 
         send(self, worker, assign_slot)
 
-    def send_to_worker(self, worker_id, message):
-        if connection := self._connections[worker_id]:
-            worker = connection.worker
-            self.world.network.send_message(
-                self, worker, worker.receive_control_message, connection, message
-            )
+    def start_group(self, start):
+        self.groups[start.index] = SimulatedGroup(self, start)
+
+    def stop_group(self, index):
+        self.groups.pop(index).is_alive = False
+
+    def send_to_group(self, index, batch):
+        group = self.groups[index]
+        self.world.network.send_reliably(self, group, group.receive_commands, batch)
 
     def send_to_gateway(self, gateway_id, message):
         client = self.world.clients[gateway_id]
@@ -140,22 +172,28 @@ class SimulatedCoordinator(Process):
         self.world.network.send_reliably(self, client, client.receive_message, message)
 
     def append_entries(self, entries):
+        for entry in entries:
+            if isinstance(entry, EpochAdvanced):
+                workers = enumerate(decode_cluster_record(entry.cluster_state).workers)
+                epoch = self.term if entry.epoch == self.term + 1 else entry.epoch
+                self._join_epochs = {
+                    i: self._join_epochs.get(i, epoch) for i, w in workers if w.is_member
+                }
         self._entries += entries
         if self._entries:
             self._start_commit()
 
     def load_session(self, session_id):
-        log = self.world.log
-        self.call_later(
-            log.draw_delay(),
-            lambda: self.dispatch_event(
-                events.SessionLoaded(session_id, deepcopy(log.find_session(session_id)))
-            ),
-        )
+        def read_session():
+            session = deepcopy(self.world.log.find_session(session_id))
+            sessions = {session_id: session} if session else {}
+            self.dispatch_event(events.SessionsLoaded([session_id], sessions))
 
-    def load_tags(self, group, tags):
+        self.call_later(self.world.log.draw_delay(), read_session)
+
+    def load_tags(self, tags):
         log = self.world.log
         self.call_later(
             log.draw_delay() + self.world.rng.uniform(0, 0.2),
-            lambda: self.dispatch_event(events.TagsLoaded(group, tags, log.read_tags(tags))),
+            lambda: self.dispatch_event(events.TagsLoaded(tags, log.read_tags(tags))),
         )

@@ -8,7 +8,7 @@ from splitserve.tokenlog.entries import (
     SessionFinished,
     SessionOpened,
     StoredSession,
-    TokenAppended,
+    TokensAppended,
 )
 from tests.simulation.engine import check_promise
 
@@ -46,6 +46,12 @@ class SimulatedLog:
             self._apply_entry(entry)
         return True
 
+    def _append_token(self, tag, position, token_id):
+        session = self.sessions[tag]
+        session.token_ids.append(token_id)
+        check_promise(position == len(session.token_ids), "P1: a logged position is wrong")
+        check_promise(not session.finish_reason, "P1: a token followed the finish")
+
     def _apply_entry(self, entry):
         match entry:
             case EpochAdvanced(epoch, cluster_state):
@@ -55,11 +61,9 @@ class SimulatedLog:
                 check_promise(not self.find_session(request.session_id), "a session opened twice")
                 self.sessions[tag] = StoredSession(tag, request, cached_count, [], None)
                 self._tags[request.session_id] = tag
-            case TokenAppended(tag, position, token_id):
-                session = self.sessions[tag]
-                session.token_ids.append(token_id)
-                check_promise(position == len(session.token_ids), "P1: a logged position is wrong")
-                check_promise(not session.finish_reason, "P1: a token followed the finish")
+            case TokensAppended():
+                for row in entry.iterate_rows():
+                    self._append_token(*row)
             case SessionFinished(tag, reason):
                 self.sessions[tag].finish_reason = reason
             case SessionDeleted(tag):

@@ -7,6 +7,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 from splitserve.coordinator.replication import Replication
+from splitserve.rpc.session_messages import ChangeGroup
 from tests.simulation.engine import check_promise
 from tests.simulation.world import World
 
@@ -30,8 +31,9 @@ def hang_device(world, worker, duration_s):
 
 
 def reset_connection(world, worker, duration_s):
-    if worker.connection:
-        worker.connection.reset()
+    connections = [worker.connection, world.device_connections.get(worker)]
+    for connection in filter(None, world.rng.sample(connections, world.rng.randint(1, 2))):
+        connection.reset()
 
 
 def cut_link(world, worker, duration_s):
@@ -46,16 +48,27 @@ def isolate_worker(world, worker, duration_s):
         world.network.cut_link(other.name, worker.name, duration_s)
 
 
+def restart_with_frames_in_flight(world, worker, duration_s):
+    """The old incarnation's last steps and KV reach its peers after it has been fenced."""
+    for other in world.workers:
+        world.network.cut_link(worker.name, other.name, duration_s + 0.2)
+    world.engine.call_later(duration_s, world.kill_worker, worker.worker_id, 0.02)
+
+
 def disturb_network(world, worker, duration_s):
     world.network.chaos_until = world.engine.now + duration_s
 
 
 def kill_coordinator(world, worker, duration_s):
-    world.leader.is_alive = False
+    world.leader.kill()
 
 
 def pause_coordinator(world, worker, duration_s):
-    world.leader.pause_for(duration_s)
+    world.leader.pause_with_groups(duration_s)
+
+
+def pause_coordinator_process(world, worker, duration_s):
+    world.rng.choice([world.leader, *world.leader.groups.values()]).pause_for(duration_s)
 
 
 def stop_log(world, worker, duration_s):
@@ -74,6 +87,12 @@ def change_worker(world, worker, duration_s):
     world.engine.call_later(duration_s, world.change_worker, "add", worker.name)
 
 
+def change_group(world, worker, duration_s):
+    index = world.rng.randrange(world.placement.topology.group_count)
+    world.send_change(ChangeGroup(0, "drain", index))
+    world.engine.call_later(duration_s, world.send_change, ChangeGroup(0, "add", index))
+
+
 WORKER_FAULTS = [
     kill_worker,
     pause_worker,
@@ -83,7 +102,15 @@ WORKER_FAULTS = [
     cut_link,
     isolate_worker,
 ]
-OTHER_FAULTS = [kill_coordinator, pause_coordinator, stop_log, lose_power, change_worker]
+OTHER_FAULTS = [
+    kill_coordinator,
+    pause_coordinator,
+    pause_coordinator_process,
+    stop_log,
+    lose_power,
+    change_worker,
+    change_group,
+]
 DURATIONS_S = [0.02, 0.1, 0.5, 1.5, 4, 6]
 
 
@@ -94,6 +121,8 @@ def run_overlapping_faults(seed, replication):
     world.start_clients()
     # A subset per seed reaches deeper states than the same mixture every time.
     faults = [disturb_network, *rng.sample(WORKER_FAULTS + OTHER_FAULTS, rng.randint(1, 6))]
+    if seed % 4 == 1:  # Other faults rarely make the outcome depend on the fencing of peers.
+        faults += [restart_with_frames_in_flight] * 2
     healed_at = 0
     for _ in range(rng.randint(4, 14)):
         world.engine.run_for(rng.choice([0.003, 0.03, 0.3, 1, 2]))

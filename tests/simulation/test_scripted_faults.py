@@ -96,7 +96,7 @@ def test_sessions_resume_one_after_another_when_all_kv_of_a_shard_is_lost():
     world.kill_worker(0, downtime_s=0.5)
     world.engine.run_for(0.4)
     gateway.token_times.clear()
-    scheduler = world.leader.core.groups[0].scheduler
+    scheduler = world.list_groups()[0].scheduler
     for _ in range(2000):
         world.engine.run_for(0.001)
         assert len(scheduler.steps) <= world.settings.pipeline_depth
@@ -154,8 +154,9 @@ def test_resumed_session_without_blocks_of_its_own_reuses_the_adopted_prefix():
     world.engine.run_for(2)
     request = replace(world.log.find_session("0").request, session_id="1")
     world.log.commit_entries(world.log.term, [SessionOpened(1, request, 0)])
-    world.leader.is_alive = False
+    world.leader.kill()
     world.leader = SimulatedCoordinator(world)
     gateway.send_command(GetSession(1, "1", "tenant", subscribe=True))
     world.wait_until(lambda: 1 in gateway.token_times, "the session has no token")
+    world.engine.run_for(0.2)  # Until the group's next status.
     assert world.leader.core.get_status().counters["prefix_cache_hits"] == 99

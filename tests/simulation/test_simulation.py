@@ -39,7 +39,8 @@ def test_verification_withholds_wrong_tokens_and_fences_the_worker(seed):
     world.engine.run_for(1)
     core = world.leader.core
     world.wait_until(lambda: any(core.admission.running), "no sequence runs")
-    worker_id = world.rng.choice(list(next(iter(core.admission.running.values())).replicas))
+    group = next(iter(core.admission.running.values())).group
+    worker_id = world.rng.choice(list(group.status.replicas))
     world.workers[worker_id].device.damage_kv()
     world.engine.run_for(3)
     assert core.get_status().counters["disputed_tokens"] > 0

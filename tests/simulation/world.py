@@ -18,13 +18,13 @@ ELECTION_TIMEOUT_S = 1.0
 
 
 class World:
-    def __init__(self, seed, replication, copy_counts=(1, 2, 2, 2, 3)):
+    def __init__(self, seed, replication, copy_counts=(1, 2, 2, 2, 3), group_counts=(1, 1, 2, 3)):
         rng = self.rng = random.Random(seed)
         self.engine = Engine()
         self.network = Network(self.engine, rng)
         self.shard_count = rng.randint(1, 3)
         topology = Topology(
-            self.shard_count, rng.choice(copy_counts), rng.choice([1, 1, 1, 2]), CONTEXT_LENGTH
+            self.shard_count, rng.choice(copy_counts), rng.choice(group_counts), CONTEXT_LENGTH
         )
         self.placement = Placement(
             topology,
@@ -42,6 +42,7 @@ class World:
         record = create_cluster_record("model", self.placement, addresses)
         self.log = SimulatedLog(self.engine, rng, encode_cluster_record(record))
         self.documents = [rng.choices(range(VOCAB_SIZE), k=rng.randint(0, 60)) for _ in range(3)]
+        self.device_connections = {}  # By worker. A worker's own `connection` is its group's.
         self.clients = []
         self.is_stopping = False
         self.leader = SimulatedCoordinator(self)
@@ -58,14 +59,19 @@ class World:
 
         worker = self.workers[worker_id]
         worker.is_alive = False
-        if worker.connection:
+        for connection in filter(None, [worker.connection, self.device_connections.get(worker)]):
             # After a power loss, no reset is sent until the machine is back.
-            self.engine.call_later(self.rng.choice([0, downtime_s]), worker.connection.reset)
+            self.engine.call_later(self.rng.choice([0, downtime_s]), connection.reset)
         self.engine.call_later(downtime_s, restart_worker)
 
     def change_worker(self, action, name):
-        event = GatewayMessage(0, ChangeWorker(0, action, name, f"{name}:1"))
-        self.leader.call_later(0, self.leader.dispatch_event, event)
+        self.send_change(ChangeWorker(0, action, name, f"{name}:1"))
+
+    def send_change(self, change):
+        self.leader.call_later(0, self.leader.dispatch_event, GatewayMessage(0, change))
+
+    def list_groups(self):
+        return [process.core.group for process in self.leader.groups.values()]
 
     def wait_until(self, condition, description, timeout_s=60):
         deadline = self.engine.now + timeout_s
@@ -84,7 +90,12 @@ class World:
         self.wait_until_healthy()
         core = self.leader.core
         self.wait_until(lambda: not core.admission.running, "a sequence was leaked")
-        check_promise(all(group.blocks.usage == 0 for group in core.groups), "blocks were leaked")
+        self.engine.run_for(0.1)
+        counts = {group.blocks.available_count for group in self.list_groups()}
+        counts |= {
+            g.available_block_count - g.unconfirmed_block_count for g in core.groups.values()
+        }
+        check_promise(counts == {self.placement.block_count}, "blocks were leaked")
         self.leader.dispatch_event(SessionsExpired(list(self.log.sessions)))
         replicas = [worker.core.replica for worker in self.workers if worker.core.replica]
         self.wait_until(lambda: not any(r.cache.table.headers for r in replicas), "KV outlived")

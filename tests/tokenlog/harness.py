@@ -20,7 +20,7 @@ from splitserve.rpc.session_messages import SessionRequest
 from splitserve.rpc.tls import create_credentials
 from splitserve.tensor.sampling import SamplingParams
 from splitserve.tokenlog.election import win_election
-from splitserve.tokenlog.entries import SessionOpened, TokenAppended
+from splitserve.tokenlog.entries import SessionOpened, TokensAppended
 from splitserve.tokenlog.etcd import EtcdClient
 from splitserve.tokenlog.etcd_messages import RangeResponse, select_prefix
 from splitserve.tokenlog.install import find_etcd
@@ -147,7 +147,7 @@ def create_entry(tag, prompt_length=3000, *, seed=None, tenant="tenant", session
 
 def create_tokens(tag, start, end):
     """The token at index `i` has the id `i`."""
-    return [TokenAppended(tag, index + 1, index) for index in range(start, end)]
+    return [TokensAppended([tag], [index + 1], [index]) for index in range(start, end)]
 
 
 class Coordinator:

@@ -16,7 +16,7 @@ from splitserve.tokenlog.entries import (
     SessionFinished,
     SessionOpened,
     StoredSession,
-    TokenAppended,
+    TokensAppended,
 )
 from splitserve.tokenlog.etcd import EtcdError
 from splitserve.tokenlog.etcd_messages import RangeResponse, Response, select_prefix
@@ -227,7 +227,9 @@ async def test_invalid_entries_are_never_committed(client):
             with pytest.raises(ValueError, match="HeaderRecord has"):
                 coordinator.append_entries(SessionOpened(2, request, 0))
             await coordinator.commit_entries(create_entry(1))
-            await coordinator.commit_entries(TokenAppended(1, 1, 0), TokenAppended(1, 3, 0))
+            await coordinator.commit_entries(
+                TokensAppended([1], [1], [0]), TokensAppended([1], [3], [0])
+            )
     assert (await coordinator.count_keys())["batch"] == 0
 
 
@@ -246,7 +248,7 @@ def generate_entry(generator, sessions, new_tag):
         session.finish_reason = "stop"
         return SessionFinished(session.tag, "stop")
     session.token_ids.append(generator.randrange(128_000))
-    return TokenAppended(session.tag, len(session.token_ids), session.token_ids[-1])
+    return TokensAppended([session.tag], [len(session.token_ids)], [session.token_ids[-1]])
 
 
 @pytest.mark.parametrize("seed", range(2))

@@ -1,6 +1,7 @@
 """`splitserve coordinator`: schedules sessions on the workers, or stands by to take over."""
 
 import socket
+import sys
 from typing import Annotated
 
 import typer
@@ -86,6 +87,9 @@ def run_coordinator(
     loaded_model = load_model(model)
     shard_count = shards or max(len(addresses) // ((replicas + 1) * groups), 1)
     context_length = ctx_size or min(loaded_model.config.context_length, DEFAULT_CONTEXT_LENGTH)
+    group_command = [sys.executable, "-P", "-m", "splitserve.cli.group_process"]
+    if credentials:
+        group_command.append(str(credentials))
     config = CoordinatorConfig(
         name=name or f"{socket.gethostname()}:{port}",
         host=host,
@@ -106,6 +110,7 @@ def run_coordinator(
             replication,
             fixed_deadline / 1000 if fixed_deadline else None,
         ),
+        group_command=group_command,
     )
     config.validate_against(loaded_model.config)
     run_node(CoordinatorServer(config, loaded_model, load_tokenizer(model).fingerprint).run())

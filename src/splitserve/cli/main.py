@@ -1,6 +1,5 @@
 """The table of commands."""
 
-import logging
 import sys
 
 import typer
@@ -13,12 +12,14 @@ from splitserve.cli import (
     credentials,
     demo,
     gateway,
+    groups,
     log,
     reference,
     status,
     worker,
     workers,
 )
+from splitserve.cli.options import configure_logging
 from splitserve.errors import UserError
 
 app = typer.Typer(
@@ -38,13 +39,9 @@ app.command("bench")(bench.run_bench)
 app.command("demo")(demo.run_demo)
 app.add_typer(cluster.app, name="cluster")
 app.add_typer(workers.app, name="workers")
+app.add_typer(groups.app, name="groups")
 app.add_typer(credentials.app, name="credentials")
-
-
-@app.callback()
-def configure_logging() -> None:
-    logging.basicConfig(format="%(asctime)s %(levelname)s %(name)s: %(message)s")
-    logging.getLogger("splitserve").setLevel(logging.INFO)
+app.callback()(configure_logging)
 
 
 def main() -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import logging
 import os
 import re
 import resource
@@ -95,6 +96,11 @@ def run_node(coroutine: Coroutine[Any, Any, object]) -> None:
         except asyncio.CancelledError:
             exit_timer.start()
     exit_timer.cancel()
+
+
+def configure_logging() -> None:
+    logging.basicConfig(format="%(asctime)s %(levelname)s %(name)s: %(message)s")
+    logging.getLogger("splitserve").setLevel(logging.INFO)
 
 
 def configure_process() -> None:

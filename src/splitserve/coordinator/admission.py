@@ -1,151 +1,219 @@
 """Queues sequences, and assigns them to groups by prefix affinity and load."""
 
-from collections import Counter
-from collections.abc import Collection, Iterable
+import itertools
+from collections import Counter, OrderedDict
+from dataclasses import dataclass
 
+from splitserve.coordinator.affinity import hash_prefixes
 from splitserve.coordinator.clock import TAKEOVER_GRACE_S, Clock
-from splitserve.coordinator.group import ReplicaGroup
-from splitserve.coordinator.prefix_index import PrefixMatch
+from splitserve.coordinator.group_handle import GroupHandle, GroupTable
+from splitserve.coordinator.group_messages import (
+    EraseTags,
+    GroupOutput,
+    StartSequence,
+    StopSequence,
+)
+from splitserve.coordinator.labelling import BlockLabeller
 from splitserve.coordinator.sequence import Sequence
 from splitserve.coordinator.settings import Settings
-from splitserve.tokenlog.entries import StoredSession
 
 LOAD_COST_TOKENS = 200  # The cached tokens worth giving up for a group with one sequence fewer.
+SHORT_PROMPT_BLOCKS = 2  # With no more to compute, a prompt overtakes the long ones in its group.
+EVACUATION_DELAY_S = 1.0  # A move recomputes the whole context, which a reconnection does not.
+
+
+@dataclass(slots=True, eq=False)
+class Run:
+    """One assignment of a sequence to a group."""
+
+    run_id: int
+    sequence: Sequence
+    group: GroupHandle
+    unconfirmed_block_count: int
 
 
 class Admission:
     def __init__(
-        self, groups: list[ReplicaGroup], settings: Settings, clock: Clock, counters: Counter[str]
+        self,
+        groups: GroupTable,
+        labeller: BlockLabeller,
+        block_size: int,
+        settings: Settings,
+        clock: Clock,
     ) -> None:
-        self.running: dict[Sequence, ReplicaGroup] = {}
+        self.running: dict[Sequence, Run] = {}
+        self.runs_by_id: dict[int, Run] = {}
         self._groups = groups
+        self._labeller = labeller
+        self._block_size = block_size
         self._settings = settings
         self._clock = clock
-        self._counters = counters
-        self._resumed_queue: dict[Sequence, None] = {}
-        self._label_queue: dict[Sequence, None] = {}  # Resumed, and waiting for `label_blocks`.
-        self._tenant_queues: dict[str, dict[Sequence, None]] = {}
+        self._run_ids = itertools.count(1)
+        self._resumed_queue: OrderedDict[Sequence, None] = OrderedDict()
+        self._tenant_queues: dict[str, OrderedDict[Sequence, None]] = {}
+        # Sequences whose prefix may be in unlabelled blocks, and whether each was resumed.
+        self._label_queue: dict[Sequence, bool] = {}
+        self._queued_hashes: dict[Sequence, list[int]] = {}
         self._tenant_loads: Counter[str] = Counter()
-        self._labelled_groups: set[int] = set()
 
     @property
     def queued_count(self) -> int:
-        return sum(
-            map(len, [self._resumed_queue, self._label_queue, *self._tenant_queues.values()])
-        )
+        return len(self._queued_hashes)
+
+    @property
+    def is_taking_over(self) -> bool:
+        is_early = self._clock.now < TAKEOVER_GRACE_S
+        return is_early and not all(group.is_adopted for group in self._groups.values())
 
     def is_queue_full(self, tenant: str) -> bool:
-        return len(self._tenant_queues.get(tenant, ())) >= self._settings.max_queued
+        count = sum(
+            item.tenant == tenant for item, resumed in self._label_queue.items() if not resumed
+        )
+        return count + len(self._tenant_queues.get(tenant, ())) >= self._settings.max_queued
 
     def describe_outage(self, sequence: Sequence | None = None) -> str | None:
         """Return why `sequence`, or else a new one, cannot run."""
         if sequence in self.running:
-            return self.running[sequence].outage
-        if self._is_taking_over() or not all(group.outage for group in self._groups):
-            return None
-        return self._groups[0].outage
-
-    def describe_delay(self, sequence: Sequence) -> str:
-        """Return what a sequence without an outage is waiting for."""
-        if sequence not in self.running:
-            return "waiting for admission"
-        is_prefilling = self.running[sequence].scheduler.is_prefilling(sequence)
-        return "rebuilding KV" if is_prefilling else "waiting for a worker"
+            return self.running[sequence].group.status.outage
+        return None if self.is_taking_over else self._groups.describe_outage()
 
     def erase_tag(self, tag: int) -> None:
-        for group in self._groups:
-            group.blocks.erase_tag(tag)
+        self._groups.broadcast_command(EraseTags([tag]))
 
-    def count_cached_tokens(self, sequence: Sequence) -> int:
-        return max(group.blocks.index.match_prefix(sequence).length for group in self._groups)
+    def estimate_cached_tokens(self, sequence: Sequence) -> int:
+        hashes = hash_prefixes(sequence, self._block_size)
+        counts = (group.affinity.count_cached_blocks(hashes) for group in self._groups.values())
+        return max(counts) * self._block_size
 
     def submit_sequence(self, sequence: Sequence, *, is_resumed: bool) -> None:
-        if is_resumed:
-            self._resumed_queue[sequence] = None
-        else:
-            self._tenant_queues.setdefault(sequence.tenant, {})[sequence] = None
+        self._enqueue_sequence(sequence, is_resumed=is_resumed, is_first=False)
         self.admit_sequences()
 
     def withdraw_sequence(self, sequence: Sequence) -> None:
-        if group := self.running.pop(sequence, None):
-            group.remove_sequence(sequence)
-            self._tenant_loads[sequence.tenant] -= 1
-        self._resumed_queue.pop(sequence, None)
-        self._label_queue.pop(sequence, None)
-        self._tenant_queues.get(sequence.tenant, {}).pop(sequence, None)
+        if run := self.running.get(sequence):
+            self._end_run(run)
+            run.group.affinity.add_prefixes(hash_prefixes(sequence, self._block_size))
+            if not sequence.finish_reason:  # Otherwise the group has ended the run itself.
+                run.group.send_command(StopSequence(run.run_id))
+        elif self._queued_hashes.pop(sequence, None) is not None:
+            self._resumed_queue.pop(sequence, None)
+            self._label_queue.pop(sequence, None)
+            self._tenant_queues.get(sequence.tenant, OrderedDict()).pop(sequence, None)
 
-    def restart_sequences(self, sequences: Collection[Sequence]) -> None:
-        """Give running sequences new blocks in place of invalidated ones."""
-        for sequence in sequences:
-            self.withdraw_sequence(sequence)
-            self._resumed_queue[sequence] = None
+    def confirm_runs(self, group: GroupHandle, output: GroupOutput) -> None:
+        group.has_declined &= group.available_block_count == output.available_block_count
+        group.available_block_count = output.available_block_count
+        for run_id in output.cached_counts:
+            if run := self.runs_by_id.get(run_id):
+                self._release_reservation(run)
 
-    def label_blocks(
-        self, group_index: int, tags: Iterable[int], sessions: Collection[StoredSession]
-    ) -> None:
-        """Give a group's adopted blocks their tokens, and erase those whose session is gone."""
-        blocks = self._groups[group_index].blocks
-        for session in sessions:
-            blocks.label_blocks(Sequence(session.tag, session.request, session.token_ids))
-        for tag in set(tags) - {session.tag for session in sessions}:
-            blocks.erase_tag(tag)
-        self._labelled_groups.add(group_index)
-        self._resumed_queue |= self._label_queue
-        self._label_queue.clear()
-        self.admit_sequences()
+    def requeue_declined_runs(self, run_ids: list[int]) -> None:
+        for run_id in reversed(run_ids):
+            if run := self.runs_by_id.get(run_id):
+                run.group.has_declined = True
+                self._end_run(run)
+                is_resumed = run.sequence.position > 0
+                self._enqueue_sequence(run.sequence, is_resumed=is_resumed, is_first=True)
+
+    def requeue_unlabelled_sequences(self) -> None:
+        while self._label_queue:
+            sequence, is_resumed = self._label_queue.popitem()
+            self._enqueue_sequence(sequence, is_resumed=is_resumed, is_first=True)
 
     def admit_sequences(self) -> None:
-        """Start resumed sequences first, then those of the tenant with the fewest running."""
-        if self._is_taking_over():
-            return
-        # A sequence that started before its blocks were labelled would recompute its whole history.
-        is_unlabelled = any(
-            g.is_adopted and g.index not in self._labelled_groups for g in self._groups
-        )
-        while self._resumed_queue:
-            sequence = next(iter(self._resumed_queue))
-            if is_unlabelled and not self._has_own_blocks(sequence):
-                self._label_queue[sequence] = self._resumed_queue.pop(sequence)
-            elif not self._start_sequence(sequence):
-                return
-        if is_unlabelled:
-            return
-        while tenants := [tenant for tenant, queue in self._tenant_queues.items() if queue]:
-            queue = self._tenant_queues[min(tenants, key=self._tenant_loads.__getitem__)]
-            if not self._start_sequence(next(iter(queue))):
+        is_cache_unknown = self.is_taking_over or self._labeller.is_awaited
+        if not is_cache_unknown:
+            self.requeue_unlabelled_sequences()
+        while sequence := self._get_next_sequence():
+            hashes = self._queued_hashes[sequence]
+            if is_cache_unknown and not self._is_mostly_cached(sequence, hashes):
+                is_resumed = self._label_queue[sequence] = sequence in self._resumed_queue
+                del self._get_queue(sequence, is_resumed=is_resumed)[sequence]
+            elif not self._start_run(sequence, hashes):
                 return
 
     def evacuate_groups(self) -> None:
         """Move the sequences of groups with an outage to others, as capacity allows."""
-        for group in self._groups:
-            for sequence in list(group.scheduler.cursors) if group.outage else ():
-                if not self._start_sequence(sequence):
+        deadline = self._clock.now - EVACUATION_DELAY_S
+        groups = {g for g in self._groups.values() if g.status.outage and g.serving_at < deadline}
+        for run in list(self.running.values()) if groups else ():
+            if run.group in groups:
+                hashes = hash_prefixes(run.sequence, self._block_size)
+                if not self._start_run(run.sequence, hashes):
                     return
 
-    def _is_taking_over(self) -> bool:
-        is_early = self._clock.now < TAKEOVER_GRACE_S
-        return is_early and not all(group.is_adopted for group in self._groups)
+    def _get_queue(self, sequence: Sequence, *, is_resumed: bool) -> OrderedDict[Sequence, None]:
+        if is_resumed:
+            return self._resumed_queue
+        return self._tenant_queues.setdefault(sequence.tenant, OrderedDict())
 
-    def _has_own_blocks(self, sequence: Sequence) -> bool:
-        """If so, its own tokens label its whole chain."""
-        return any(group.blocks.has_tag(sequence.tag) for group in self._groups)
+    def _enqueue_sequence(self, sequence: Sequence, *, is_resumed: bool, is_first: bool) -> None:
+        queue = self._get_queue(sequence, is_resumed=is_resumed)
+        queue[sequence] = None
+        queue.move_to_end(sequence, last=not is_first)
+        if sequence not in self._queued_hashes:
+            self._queued_hashes[sequence] = hash_prefixes(sequence, self._block_size)
 
-    def _start_sequence(self, sequence: Sequence) -> bool:
-        offers: list[tuple[int, ReplicaGroup, PrefixMatch]] = []
-        for group in self._groups:
-            load = len(group.scheduler.cursors)
-            if group.is_adopted and not group.outage and load < self._settings.max_running:
-                group.blocks.label_blocks(sequence)
-                match = group.blocks.index.match_prefix(sequence)
-                if group.blocks.can_allocate(sequence, match):
-                    offers.append((load * LOAD_COST_TOKENS - match.length, group, match))
-        if not offers:
+    def _get_next_sequence(self) -> Sequence | None:
+        """Resumed sequences go first, then those of the tenant with the fewest running."""
+        if self._resumed_queue:
+            return next(iter(self._resumed_queue))
+        heads = (next(iter(queue)) for queue in self._tenant_queues.values() if queue)
+        return min(heads, key=lambda head: self._tenant_loads[head.tenant], default=None)
+
+    def _is_mostly_cached(self, sequence: Sequence, hashes: list[int]) -> bool:
+        return any(
+            sequence.tag in group.adopted_lengths
+            or group.affinity.count_cached_blocks(hashes) >= max(len(hashes) - 1, 1)
+            for group in self._groups.values()
+        )
+
+    def _start_run(self, sequence: Sequence, hashes: list[int]) -> bool:
+        block_count = sequence.count_max_blocks(self._block_size)
+        group = self._choose_group(sequence, hashes, block_count)
+        if group is None:
             return False
-        _, group, match = min(offers, key=lambda offer: offer[0])
         self.withdraw_sequence(sequence)
-        group.add_sequence(sequence, match)
-        self.running[sequence] = group
+        run = Run(next(self._run_ids), sequence, group, block_count)
+        self.running[sequence] = self.runs_by_id[run.run_id] = run
         self._tenant_loads[sequence.tenant] += 1
-        self._counters["prefix_cache_queries"] += len(sequence.tokens)
-        self._counters["prefix_cache_hits"] += match.length
+        group.run_count += 1
+        group.unconfirmed_block_count += block_count
+        missing_count = len(hashes) - group.count_cached_blocks(sequence.tag, hashes)
+        group.prefill_token_count += missing_count * self._block_size
+        group.affinity.add_prefixes(hashes)
+        self._labeller.discard_tag(sequence.tag)
+        token_ids = sequence.tokens[sequence.prompt_length :].tolist()
+        group.send_command(StartSequence(run.run_id, sequence.tag, sequence.request, token_ids))
         return True
+
+    def _choose_group(
+        self, sequence: Sequence, hashes: list[int], block_count: int
+    ) -> GroupHandle | None:
+        costs: dict[GroupHandle, tuple[int, int]] = {}
+        for group in self._groups.values():
+            # After a takeover, a session returns to its group: the loads are still incomplete.
+            adopted_count = group.adopted_lengths.get(sequence.tag, 0)
+            is_open = group.is_serving and (group.is_active or adopted_count)
+            if not is_open or group.run_count >= self._settings.max_running:
+                continue
+            cached_count = group.count_cached_blocks(sequence.tag, hashes)
+            # Only the group knows whether running sequences have reserved the cached blocks.
+            required_count = block_count - (0 if group.has_declined else cached_count)
+            if required_count <= group.available_block_count - group.unconfirmed_block_count:
+                missing_count = len(hashes) - cached_count
+                cost = group.run_count * LOAD_COST_TOKENS + missing_count * self._block_size
+                if missing_count > SHORT_PROMPT_BLOCKS:
+                    cost += group.prefill_token_count
+                costs[group] = -adopted_count, cost
+        return min(costs, key=costs.__getitem__, default=None)
+
+    def _end_run(self, run: Run) -> None:
+        del self.running[run.sequence], self.runs_by_id[run.run_id]
+        self._tenant_loads[run.sequence.tenant] -= 1
+        run.group.run_count -= 1
+        self._release_reservation(run)
+
+    def _release_reservation(self, run: Run) -> None:
+        run.group.unconfirmed_block_count -= run.unconfirmed_block_count
+        run.unconfirmed_block_count = 0

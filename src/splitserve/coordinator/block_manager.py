@@ -1,6 +1,5 @@
 """Allocates a group's KV blocks, and keeps released ones as a prefix cache."""
 
-import math
 from collections import OrderedDict
 from collections.abc import Iterable
 
@@ -17,11 +16,11 @@ class BlockManager:
     A sequence reserves blocks up to its maximum length, so it is never preempted.
     """
 
-    def __init__(self, inventory: KvInventory, term: int) -> None:
+    def __init__(self, inventory: KvInventory, epoch: int) -> None:
         self.index = PrefixIndex(inventory)
         self._inventory = inventory
         self._block_size = inventory.block_size
-        self._generations = generate_ids(term)
+        self._generations = generate_ids(epoch)
         self._free_indices = list(reversed(range(len(inventory.generations))))
         # Unreferenced blocks, least recently used first. A child always precedes its parent.
         self._cached: OrderedDict[Block, None] = OrderedDict()
@@ -29,11 +28,7 @@ class BlockManager:
         self._reserved_count = 0
 
     @property
-    def usage(self) -> float:
-        return 1 - self._available_count / len(self._inventory.generations)
-
-    @property
-    def _available_count(self) -> int:
+    def available_count(self) -> int:
         return len(self._free_indices) + len(self._cached) - self._reserved_count
 
     def list_cached_blocks(self) -> Iterable[Block]:
@@ -42,7 +37,7 @@ class BlockManager:
 
     def can_allocate(self, sequence: Sequence, match: PrefixMatch) -> bool:
         in_use_count = sum(block.reference_count > 0 for block in match.shared_blocks)
-        return self._count_max_blocks(sequence) - in_use_count <= self._available_count
+        return sequence.count_max_blocks(self._block_size) - in_use_count <= self.available_count
 
     def allocate_sequence(self, sequence: Sequence, match: PrefixMatch) -> BlockCopy | None:
         """Give `sequence` blocks for its tokens. Return the copy that the workers must make."""
@@ -51,7 +46,7 @@ class BlockManager:
             self._touch_chain(source)
         self._acquire_blocks(match.shared_blocks)
         sequence.blocks = list(match.shared_blocks)
-        self._reserved_count += self._count_max_blocks(sequence) - len(sequence.blocks)
+        self._reserved_count += sequence.count_max_blocks(self._block_size) - len(sequence.blocks)
         while len(sequence.blocks) * self._block_size < len(sequence.tokens):
             self._append_block(sequence)
         if source is None:
@@ -70,7 +65,7 @@ class BlockManager:
             sequence.blocks[-1].tokens.append(sequence.tokens[-1])
 
     def release_sequence(self, sequence: Sequence) -> None:
-        self._reserved_count -= self._count_max_blocks(sequence) - len(sequence.blocks)
+        self._reserved_count -= sequence.count_max_blocks(self._block_size) - len(sequence.blocks)
         self._release_blocks(sequence.blocks)
         self._free_erased_blocks(sequence.blocks[-1])
         sequence.blocks = []
@@ -94,8 +89,8 @@ class BlockManager:
             block.is_erased = True
             self._free_erased_blocks(block)
 
-    def adopt_blocks(self, headers: Iterable[BlockHeader]) -> list[int]:
-        """Rebuild the tree from the workers' headers. Return the tags whose tokens it needs."""
+    def adopt_blocks(self, headers: Iterable[BlockHeader]) -> dict[int, int]:
+        """Rebuild the tree from the workers' headers. Return the longest chain of each tag."""
         adopted: dict[int, Block] = {}
         for header in sorted(headers, key=lambda header: header.generation):
             parent = adopted.get(header.parent_generation)
@@ -105,10 +100,20 @@ class BlockManager:
                 self._inventory.reset_block(header.block, 0)
         used_indices = {block.header.block for block in adopted.values()}
         self._free_indices = [index for index in self._free_indices if index not in used_indices]
+        # Generations grow with time, so a block was last used when its newest descendant was made.
+        last_uses = {block: generation for generation, block in adopted.items()}
+        for block in reversed(adopted.values()):
+            if block.parent:
+                last_uses[block.parent] = max(last_uses[block.parent], last_uses[block])
+        blocks = sorted(last_uses, key=lambda block: (last_uses[block], -block.header.generation))
+        self._cached = OrderedDict.fromkeys(blocks)
+        lengths: dict[Block | None, int] = {None: 0}
         for block in adopted.values():
-            if block.child_count == 0:
-                self._touch_chain(block)
-        return list(self._blocks_by_tag)
+            lengths[block] = lengths[block.parent] + 1
+        return {
+            tag: max(map(lengths.__getitem__, blocks))
+            for tag, blocks in self._blocks_by_tag.items()
+        }
 
     def label_blocks(self, sequence: Sequence) -> None:
         """Make the adopted blocks that hold the tokens of `sequence` available for matching."""
@@ -117,10 +122,6 @@ class BlockManager:
                 for depth, block in enumerate(tagged_block.list_chain()):
                     if not block.tokens:
                         self._label_block(block, sequence, depth)
-
-    def _count_max_blocks(self, sequence: Sequence) -> int:
-        # The final token is never an input, so it needs no KV.
-        return math.ceil((sequence.max_length - 1) / self._block_size)
 
     def _append_block(self, sequence: Sequence) -> None:
         if not self._free_indices:

@@ -1,5 +1,6 @@
 """The gateways' open requests and subscriptions."""
 
+from collections import defaultdict
 from typing import NamedTuple
 
 from splitserve.coordinator.interface import Effects
@@ -12,6 +13,7 @@ from splitserve.rpc.session_messages import (
     SessionUpdates,
     ToGateway,
 )
+from splitserve.tokenlog.entries import TokensAppended
 
 
 class Channel(NamedTuple):
@@ -25,7 +27,7 @@ class ChannelTable:
         self._effects = effects
         self._subscribed_tags: dict[Channel, int] = {}
         self._subscribers: dict[int, list[Channel]] = {}
-        self._updates: dict[int, list[SessionUpdate]] = {}
+        self._updates: defaultdict[int, list[SessionUpdate]] = defaultdict(list)
 
     def get_subscribers(self, tag: int) -> list[Channel]:
         return self._subscribers.get(tag, [])
@@ -59,21 +61,26 @@ class ChannelTable:
     def send_update(self, channel: Channel, update: SessionUpdate) -> None:
         """Like `send_reply`, but as a part of the gateway's next frame of updates."""
         self.close_channel(channel)
-        self._updates.setdefault(channel.gateway_id, []).append(update)
+        self._updates[channel.gateway_id].append(update)
 
-    def publish_update(
+    def publish_status(
         self,
         tag: int,
         position: int,
-        token_ids: list[int],
         finish_reason: FinishReason | None,
         pause_reason: str | None,
     ) -> None:
         for channel in tuple(self.get_subscribers(tag)):
-            update = SessionUpdate(channel.number, position, token_ids, finish_reason, pause_reason)
-            self._updates.setdefault(channel.gateway_id, []).append(update)
+            update = SessionUpdate(channel.number, position, [], finish_reason, pause_reason)
+            self._updates[channel.gateway_id].append(update)
             if finish_reason:
                 self.close_channel(channel)
+
+    def publish_tokens(self, entry: TokensAppended) -> None:
+        subscribers, updates = self._subscribers, self._updates
+        for tag, position, token_id in entry.iterate_rows():
+            for gateway_id, number in subscribers.get(tag, ()):
+                updates[gateway_id].append(SessionUpdate(number, position, [token_id], None, None))
 
     def flush_updates(self) -> None:
         """Send each gateway one frame with all its updates."""

@@ -13,6 +13,7 @@ from splitserve.errors import UserError
 FORMAT_VERSION = 1
 
 WorkerMode = Literal["active", "draining", "removing", "removed"]
+GroupMode = Literal["active", "draining", "removed"]
 
 
 class WorkerRecord(msgspec.Struct):
@@ -28,6 +29,17 @@ class ClusterRecord(msgspec.Struct):
     placement: Placement
     workers: list[WorkerRecord]  # A worker's id is its index.
     eviction_count: int = 0
+    group_modes: list[GroupMode] = []  # The topology has only the initial number of groups.
+
+    def __post_init__(self) -> None:
+        if not self.group_modes:
+            self.group_modes = ["active"] * self.placement.topology.group_count
+
+    def list_groups(self) -> list[int]:
+        return [index for index, mode in enumerate(self.group_modes) if mode != "removed"]
+
+    def list_slots(self) -> list[Slot]:
+        return list_slots(self.placement.topology, self.list_groups())
 
     def merge_addresses(self, addresses: Mapping[str, str]) -> None:
         """Update the addresses of known workers, and add the other workers as spares."""
@@ -42,9 +54,10 @@ class ClusterRecord(msgspec.Struct):
 def create_cluster_record(
     model_fingerprint: str, placement: Placement, addresses: Mapping[str, str]
 ) -> ClusterRecord:
+    slots = list_slots(placement.topology, range(placement.topology.group_count))
     workers = [
         WorkerRecord(name, address, slot, is_member=slot is not None)
-        for (name, address), slot in zip_longest(addresses.items(), list_slots(placement.topology))
+        for (name, address), slot in zip_longest(addresses.items(), slots)
     ]
     return ClusterRecord(model_fingerprint, placement, workers)
 

@@ -23,9 +23,13 @@ class CommitQueue:
         self._committed_at = 0.0
 
     @property
+    def lease_s(self) -> float:
+        """How much longer generation may run ahead of the log without another commit."""
+        return self._committed_at + STALL_TIMEOUT_S - self._clock.now
+
+    @property
     def is_stalled(self) -> bool:
-        """Whether generation should pause instead of running further ahead of the log."""
-        return self._clock.now - self._committed_at > STALL_TIMEOUT_S
+        return self.lease_s < 0
 
     @property
     def is_unavailable(self) -> bool:

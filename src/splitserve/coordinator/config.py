@@ -23,6 +23,7 @@ class CoordinatorConfig:
     worker_timeout_s: float
     topology: Topology
     settings: Settings
+    group_command: list[str]  # Starts a process that runs a `GroupServer` on its standard input.
 
     def validate_against(self, model: ModelConfig) -> None:
         topology = self.topology

@@ -17,7 +17,7 @@ from splitserve.coordinator.health import (
     WorkerHealth,
     judge_delay,
 )
-from splitserve.coordinator.interface import Effects, Route
+from splitserve.coordinator.interface import GroupEffects, Route
 from splitserve.rpc.worker_messages import Poll, Report
 
 POLL_INTERVAL_S = 0.1
@@ -45,7 +45,7 @@ class _TrackedStep:
 
 
 class FailureDetector:
-    def __init__(self, clock: Clock, effects: Effects, fixed_margin_s: float | None) -> None:
+    def __init__(self, clock: Clock, effects: GroupEffects, fixed_margin_s: float | None) -> None:
         self.workers: dict[int, WorkerHealth] = {}  # The connected members.
         self.links: dict[Link, LinkHealth] = {}
         self._clock = clock

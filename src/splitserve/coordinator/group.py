@@ -12,7 +12,8 @@ from splitserve.coordinator.block_manager import BlockManager
 from splitserve.coordinator.catch_up import SCAN_INTERVAL_S
 from splitserve.coordinator.clock import Clock, IntervalTimer
 from splitserve.coordinator.failure_detector import FailureDetector
-from splitserve.coordinator.interface import Effects, Slot
+from splitserve.coordinator.group_messages import BlocksAdopted
+from splitserve.coordinator.interface import GroupEffects, Slot
 from splitserve.coordinator.inventory import KvInventory
 from splitserve.coordinator.pipeline_depth import PipelineDepth
 from splitserve.coordinator.placement import Placement
@@ -24,6 +25,7 @@ from splitserve.coordinator.sequence import Block, Output, Sequence
 from splitserve.coordinator.settings import Settings
 from splitserve.coordinator.verifier import Outcome, compare_output
 from splitserve.rpc.worker_messages import (
+    BlockCopy,
     BlockHeader,
     ControlMessage,
     CopyBlocks,
@@ -45,21 +47,19 @@ UNREACHABLE_TIMEOUT_S = 0.4
 class ReplicaGroup:
     def __init__(
         self,
-        index: int,
-        term: int,
+        epoch: int,
         placement: Placement,
         settings: Settings,
         clock: Clock,
-        effects: Effects,
+        effects: GroupEffects,
     ) -> None:
-        self.index = index
         self.counters: Counter[str] = Counter()
         self.defects: dict[int, str] = {}  # Workers found to be wrong, for the caller to fence.
         self._clock = clock
         self._effects = effects
         self._replication = settings.replication
         self._inventory = inventory = KvInventory(placement.block_count, placement.block_size)
-        self.blocks = BlockManager(inventory, term)
+        self.blocks = BlockManager(inventory, epoch)
         self.detector = FailureDetector(clock, effects, settings.fixed_deadline_s)
         self.replicas = ReplicaSet(placement.topology, inventory, self.detector)
         self._depth = PipelineDepth(clock, placement.topology.shard_count, settings.pipeline_depth)
@@ -75,6 +75,7 @@ class ReplicaGroup:
         )
         self._survey: BlockSurvey | None = BlockSurvey(inventory)
         self._scan_timer = IntervalTimer(clock, SCAN_INTERVAL_S)
+        self._unsent_copies: list[BlockCopy] = []
         self._reroute_at: float | None = None
 
     @property
@@ -121,9 +122,15 @@ class ReplicaGroup:
 
     def add_sequence(self, sequence: Sequence, match: PrefixMatch) -> None:
         if copy := self.blocks.allocate_sequence(sequence, match):
-            self._broadcast_message(CopyBlocks([copy]))
+            self._unsent_copies.append(copy)
             self._inventory.apply_copy(self.detector.workers, copy)
         self.scheduler.add_sequence(sequence)
+
+    def send_copies(self) -> None:
+        """Call this between `add_sequence` and any other method that sends to workers."""
+        if self._unsent_copies:
+            self._broadcast_message(CopyBlocks(self._unsent_copies))
+            self._unsent_copies = []
 
     def remove_sequence(self, sequence: Sequence) -> None:
         self.scheduler.remove_sequence(sequence)
@@ -266,7 +273,8 @@ class ReplicaGroup:
             has_all_inventories=self.replicas.has_all_inventories,
         ):
             self._survey = None
-            self._effects.load_tags(self.index, self.blocks.adopt_blocks(survey.headers.values()))
+            chain_lengths = self.blocks.adopt_blocks(survey.headers.values())
+            self._effects.send_to_coordinator(BlocksAdopted(chain_lengths))
 
     def _repair_replicas(self) -> None:
         if self._replication == Replication.REPLAY:

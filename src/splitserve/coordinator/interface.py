@@ -1,12 +1,17 @@
-"""The boundary of the I/O-free core: the events that go in and the effects that come out."""
+"""The boundary of the I/O-free cores: the events that go in and the effects that come out."""
 
-from collections.abc import Sequence
+from __future__ import annotations
+
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple, Protocol
+from typing import TYPE_CHECKING, NamedTuple, Protocol
 
 from splitserve.rpc.session_messages import ChannelMessage, ToGateway
-from splitserve.rpc.worker_messages import ControlMessage, WorkerEvent
+from splitserve.rpc.worker_messages import AttachScheduler, ControlMessage
 from splitserve.tokenlog.entries import LogEntry, StoredSession
+
+if TYPE_CHECKING:
+    from splitserve.coordinator.group_messages import CommandBatch, GroupEvent, StartGroup
 
 Route = tuple[int, ...]  # One worker id per shard.
 
@@ -39,6 +44,7 @@ class WorkerDisconnected:
 @dataclass(slots=True)
 class KvPoolReady:
     worker_id: int
+    handle: str
     graph: str  # The digest that the shard's graph will have.
 
 
@@ -48,11 +54,14 @@ class WeightsReady:
 
 
 @dataclass(slots=True)
-class WorkerMessage:
-    worker_id: int
-    incarnation: int
-    epoch: int
-    message: WorkerEvent
+class GroupMessage:
+    index: int
+    message: GroupEvent
+
+
+@dataclass(slots=True)
+class GroupExited:
+    index: int
 
 
 @dataclass(slots=True)
@@ -74,14 +83,13 @@ class EntriesCommitted:
 
 
 @dataclass(slots=True)
-class SessionLoaded:
-    session_id: str
-    session: StoredSession | None
+class SessionsLoaded:
+    session_ids: Sequence[str]
+    sessions: Mapping[str, StoredSession]  # Those that exist.
 
 
 @dataclass(slots=True)
 class TagsLoaded:
-    group: int
     tags: Sequence[int]
     sessions: Sequence[StoredSession]
 
@@ -97,11 +105,12 @@ Event = (
     | WorkerDisconnected
     | KvPoolReady
     | WeightsReady
-    | WorkerMessage
+    | GroupMessage
+    | GroupExited
     | GatewayMessage
     | GatewayDisconnected
     | EntriesCommitted
-    | SessionLoaded
+    | SessionsLoaded
     | TagsLoaded
     | SessionsExpired
 )
@@ -127,7 +136,13 @@ class Effects(Protocol):
         For None, stage every shard on the worker's disk. A disconnection or another call ends it.
         """
 
-    def send_to_worker(self, worker_id: int, message: ControlMessage) -> None: ...
+    def start_group(self, start: StartGroup) -> None:
+        """Run a `GroupCore` in its own process."""
+
+    def stop_group(self, index: int) -> None:
+        """End the group's process, without any further event."""
+
+    def send_to_group(self, index: int, batch: CommandBatch) -> None: ...
 
     def send_to_gateway(self, gateway_id: int, message: ToGateway) -> None: ...
 
@@ -135,4 +150,18 @@ class Effects(Protocol):
 
     def load_session(self, session_id: str) -> None: ...
 
-    def load_tags(self, group: int, tags: Sequence[int]) -> None: ...
+    def load_tags(self, tags: Sequence[int]) -> None: ...
+
+
+class GroupEffects(Protocol):
+    """As `Effects`, for a `GroupCore`."""
+
+    def connect_worker(self, worker_id: int, address: str, attachment: AttachScheduler) -> None:
+        """Keep a connection that the worker has accepted, and report each start and end of one."""
+
+    def release_worker(self, worker_id: int) -> None:
+        """Stop connecting to the worker, without any further event."""
+
+    def send_to_worker(self, worker_id: int, message: ControlMessage) -> None: ...
+
+    def send_to_coordinator(self, message: GroupEvent) -> None: ...

@@ -5,37 +5,31 @@ on neither.
 """
 
 import logging
-import math
-from dataclasses import dataclass
-from functools import partial
 
 from splitserve.coordinator.blob_sources import list_blob_sources
 from splitserve.coordinator.clock import TAKEOVER_GRACE_S, Clock
-from splitserve.coordinator.cluster_state import (
-    ClusterRecord,
-    WorkerMode,
-    WorkerRecord,
-    encode_cluster_record,
-)
+from splitserve.coordinator.cluster_state import ClusterRecord
 from splitserve.coordinator.commit_queue import CommitQueue
-from splitserve.coordinator.group import ReplicaGroup
+from splitserve.coordinator.epochs import Epochs
+from splitserve.coordinator.group_handle import GroupTable
+from splitserve.coordinator.group_messages import (
+    RemoveReplica,
+    ReplicaStatus,
+    UpdateReplica,
+    WorkerDefect,
+)
 from splitserve.coordinator.health import Health
 from splitserve.coordinator.interface import (
     Effects,
+    KvPoolReady,
     Slot,
     WorkerConnected,
     WorkerDisconnected,
-    WorkerMessage,
 )
-from splitserve.coordinator.placement import list_slots
 from splitserve.coordinator.sequence import generate_ids
 from splitserve.coordinator.settings import Settings
-from splitserve.errors import UserError
-from splitserve.rpc.address import format_address, parse_address
-from splitserve.rpc.session_messages import ChangeWorker
-from splitserve.rpc.tls import require_credentials
-from splitserve.rpc.worker_messages import Configure, Member
-from splitserve.tokenlog.entries import EpochAdvanced
+from splitserve.coordinator.worker_state import Worker, build_configurations
+from splitserve.rpc.worker_messages import AttachScheduler
 
 logger = logging.getLogger(__name__)
 
@@ -44,66 +38,34 @@ logger = logging.getLogger(__name__)
 LAST_COPY_TIMEOUTS = 4
 CRASH_LOOP_TIMEOUTS = 4
 
-_MODES: dict[str, WorkerMode] = {"add": "active", "drain": "draining", "remove": "removing"}
-
-
-@dataclass(slots=True, eq=False)
-class Worker:
-    worker_id: int
-    record: WorkerRecord
-    join_epoch: int
-    incarnation: int = 0  # 0 until it first connects in this term.
-    memory_limit: int = 0
-    disconnection: WorkerDisconnected | None = None  # None while connected.
-    defect: str | None = None  # Why this incarnation is never admitted again.
-    was_refused: bool = False  # Since it last finished loading, so a new attempt proves nothing.
-    is_provisioning: bool = False  # Provisioning for its present role has begun.
-    graph: str | None = None  # Set once it has its KV pool.
-    configuration: Configure | None = None
-    alive_at: float = 0.0
-    restarted_at: float = -math.inf
-
-    @property
-    def member_slot(self) -> Slot | None:
-        return self.record.slot if self.record.is_member else None
-
-    @property
-    def is_available(self) -> bool:
-        """Whether it could take a slot."""
-        is_idle = not (self.record.is_member or self.disconnection or self.defect)
-        return is_idle and self.record.mode == "active"
-
 
 class Membership:
     def __init__(
         self,
         record: ClusterRecord,
         term: int,
-        groups: list[ReplicaGroup],
+        groups: GroupTable,
         settings: Settings,
         commits: CommitQueue,
         clock: Clock,
         effects: Effects,
     ) -> None:
         self.record = record
-        self.epoch = term  # The latest that is committed.
-        self.eviction_count = record.eviction_count  # As of `epoch`.
+        self.groups = groups
         self.workers: dict[int, Worker] = {}
-        self._proposed_epoch = term
-        self._groups = groups
+        self.epochs = Epochs(record, term, commits, self._enter_epoch)
+        self._term = term
         self._eviction_timeout_s = settings.eviction_timeout_s
-        self._has_credentials = settings.has_credentials
         self._streams_kv = settings.replication.streams_kv
-        self._commits = commits
         self._clock = clock
         self._effects = effects
-        self._slots = list_slots(record.placement.topology)
         self._versions = generate_ids(term)
         effects.set_epoch(term)
+        groups.start_missing_groups(term)
         for worker_id, worker_record in enumerate(record.workers):
             if worker_record.mode != "removed":
-                self._add_worker(worker_id)
-        self._propose_epoch()
+                self.add_worker(worker_id)
+        self.epochs.propose_epoch()
 
     def handle_connection(self, event: WorkerConnected) -> None:
         worker, now = self.workers[event.worker_id], self._clock.now
@@ -130,94 +92,85 @@ class Membership:
         if worker.disconnection is None or (event.is_refused and event != worker.disconnection):
             state = "refused" if event.is_refused else "disconnected"
             logger.warning("%s is %s: %s", worker.record.name, state, event.reason)
-        if worker.graph and (slot := worker.member_slot):
-            self._groups[slot.group].disconnect_replica(worker.worker_id)
+        if worker.pool and (slot := worker.member_slot):
+            self.groups[slot.group].send_command(RemoveReplica(worker.worker_id, is_fenced=False))
         worker.was_refused |= event.is_refused
-        worker.disconnection, worker.is_provisioning, worker.graph = event, False, None
+        worker.disconnection = event
+        worker.reset_provisioning()
 
-    def handle_defect(self, worker_id: int, defect: str) -> None:
-        """Fence a worker that computes wrongly, even if it is its shard's last copy."""
-        worker = self.workers[worker_id]
-        worker.defect = defect
-        if slot := worker.member_slot:
-            self._evict_worker(worker, slot, defect)
+    def handle_defect(self, report: WorkerDefect) -> None:
+        worker = self.workers.get(report.worker_id)
+        if worker and worker.incarnation == report.incarnation:
+            worker.defect = report.defect
+            if slot := worker.member_slot:
+                self._evict_worker(worker, slot, report.defect)
 
-    def handle_kv_pool(self, worker_id: int, graph: str) -> None:
-        worker = self.workers[worker_id]
+    def handle_kv_pool(self, pool: KvPoolReady) -> None:
+        worker = self.workers[pool.worker_id]
         if worker.is_provisioning and (slot := worker.member_slot):
-            worker.graph = graph
+            worker.pool = pool
             self._configure_group(slot.group)
-            self._groups[slot.group].connect_replica(worker_id, worker.record.name, slot)
 
     def handle_weights(self, worker_id: int) -> None:
-        if group := self.get_group(worker_id):
-            self.workers[worker_id].was_refused = False
-            group.enable_replica(worker_id)
+        worker = self.workers[worker_id]
+        if worker.pool:
+            worker.was_refused, worker.has_weights = False, True
+            self.publish_role(worker)
 
-    def get_group(self, worker_id: int) -> ReplicaGroup | None:
-        """Return the group that the worker is connected to, or None if it is fenced."""
-        worker = self.workers.get(worker_id)
-        slot = worker.member_slot if worker and worker.graph else None
-        return self._groups[slot.group] if slot else None
+    def get_replica(self, worker: Worker) -> ReplicaStatus:
+        """Return what the worker's group last reported about it."""
+        slot = worker.member_slot
+        return self.groups[slot.group].get_replica(worker.worker_id) if slot else ReplicaStatus()
 
     def is_reachable(self, worker: Worker) -> bool:
-        if group := self.get_group(worker.worker_id):
-            return group.is_reachable(worker.worker_id)
-        is_first_attempt = not worker.incarnation and self._clock.now < TAKEOVER_GRACE_S
-        return worker.disconnection is None or is_first_attempt
+        if worker.disconnection:
+            return not worker.incarnation and self._clock.now < TAKEOVER_GRACE_S
+        return self.get_replica(worker).is_reachable
 
-    def is_current(self, event: WorkerMessage) -> bool:
-        worker = self.workers[event.worker_id]
-        return event.incarnation == worker.incarnation and event.epoch >= worker.join_epoch
+    def add_worker(self, worker_id: int) -> None:
+        worker = Worker(worker_id, self.record.workers[worker_id], self.epochs.committed)
+        self.workers[worker_id] = worker
+        self._connect_worker(worker, "it has not answered yet")
 
-    def repair_configuration(self, worker_id: int, reported_version: int) -> None:
-        configuration = self.workers[worker_id].configuration
-        if configuration and reported_version < configuration.version:
-            self._effects.send_to_worker(worker_id, configuration)
-
-    def change_worker(self, change: ChangeWorker) -> None:
-        records = self.record.workers
-        address = change.address and format_address(*parse_address(change.address))
-        if address and not self._has_credentials:
-            require_credentials(parse_address(address)[0], None)
-        for other in self.workers.values():
-            if other.record.address == address and other.record.name != change.name:
-                raise UserError(f"address {address} belongs to {other.record.name}")
-        names = [record.name for record in records]
-        worker_id = names.index(change.name) if change.name in names else len(names)
-        if worker_id in self.workers:
-            if address and address != records[worker_id].address:
-                raise UserError(
-                    f"{change.name} is at {records[worker_id].address}: remove it first"
-                )
-        elif change.action == "add" and address:
-            records[worker_id : worker_id + 1] = [WorkerRecord(change.name, address)]
-            self._add_worker(worker_id)
-        else:
-            raise UserError(f"there is no worker named {change.name}; adding one takes an address")
-        records[worker_id].mode = _MODES[change.action]
-        self._propose_epoch()
+    def publish_role(self, worker: Worker) -> None:
+        if (slot := worker.member_slot) and worker.pool and worker.configuration:
+            update = UpdateReplica(
+                worker.worker_id,
+                worker.record.name,
+                worker.record.address,
+                slot,
+                worker.join_epoch,
+                AttachScheduler(self._term, worker.incarnation, worker.pool.handle),
+                worker.configuration,
+                worker.has_weights,
+                is_draining=worker.record.mode != "active",
+            )
+            self.groups[slot.group].send_command(update)
 
     def reconcile_slots(self) -> None:
+        # Just after a takeover, a group looks idle because its sessions are still being loaded.
+        for index, group in self.groups.items() if self._clock.now > TAKEOVER_GRACE_S else ():
+            if self.record.group_modes[index] == "draining" and not group.run_count:
+                self._remove_group(index)
         for worker in list(self.workers.values()):
             if slot := worker.member_slot:
                 self._review_member(worker, slot)
             elif worker.record.mode == "removing":
                 self._remove_worker(worker, erase=True)
-        filled = {w.member_slot for w in self.workers.values() if w.record.mode == "active"}
-        for slot in self._slots:
-            if slot not in filled and (candidate := self._find_candidate(slot)):
+        holders: dict[Slot, Worker] = {}
+        for worker in self.workers.values():
+            if worker.record.mode == "active" and (slot := worker.member_slot):
+                if slot in holders:
+                    self._fence_surplus_holder(slot, holders[slot], worker)
+                holders[slot] = worker
+        for slot in self.record.list_slots():
+            if slot not in holders and (candidate := self._find_candidate(slot)):
                 self._admit_worker(candidate, slot)
         for worker in self.workers.values():
-            is_ready = worker.disconnection is None and worker.join_epoch <= self.epoch
+            is_ready = worker.disconnection is None and worker.join_epoch <= self.epochs.committed
             has_role = worker.record.is_member or worker.is_available
             if is_ready and has_role and not worker.is_provisioning:
                 self._provision_worker(worker)
-
-    def _add_worker(self, worker_id: int) -> None:
-        worker = Worker(worker_id, self.record.workers[worker_id], join_epoch=self.epoch)
-        self.workers[worker_id] = worker
-        self._connect_worker(worker, "it has not answered yet")
 
     def _connect_worker(self, worker: Worker, reason: str) -> None:
         worker.disconnection = WorkerDisconnected(worker.worker_id, reason)
@@ -228,7 +181,7 @@ class Membership:
         worker.record.mode, worker.record.slot = "removed", None
         del self.workers[worker.worker_id]
         self._effects.release_worker(worker.worker_id, erase=erase)
-        self._propose_epoch()
+        self.epochs.propose_epoch()
 
     def _provision_worker(self, worker: Worker) -> None:
         worker.is_provisioning = True
@@ -236,55 +189,61 @@ class Membership:
         self._effects.provision_worker(worker.worker_id, worker.member_slot, sources)
 
     def _review_member(self, worker: Worker, slot: Slot) -> None:
-        group, worker_id = self._groups[slot.group], worker.worker_id
-        is_down = group.detector.get_health(worker_id) == Health.DOWN
-        if not (is_down or worker.was_refused) or worker.join_epoch > self.epoch:
+        is_down = self.get_replica(worker).health == Health.DOWN
+        if not (is_down or worker.was_refused) or worker.join_epoch > self.epochs.committed:
             worker.alive_at = self._clock.now
-        if worker_id in group.replicas:
-            group.set_draining(worker_id, worker.record.mode != "active")
+        if not self.groups[slot.group].is_status_current:
+            return  # The status may count on a copy that has just been removed.
         down_s = self._clock.now - worker.alive_at
         if worker.record.mode != "active" and self._can_drain(worker, slot):
             logger.info("%s is drained", worker.record.name)
             self._fence_worker(worker, slot)
-        elif worker.record.mode == "active" and self._is_surplus(worker, slot):
-            logger.info("%s becomes a spare", worker.record.name)
-            self._fence_worker(worker, slot)
         elif is_down and down_s > self._eviction_timeout_s:
             is_given_up = down_s > LAST_COPY_TIMEOUTS * self._eviction_timeout_s
-            if group.replicas.is_redundant(worker_id, slot.shard) or (
-                is_given_up and self._find_candidate(slot)
-            ):
+            if self._is_redundant(worker, slot) or (is_given_up and self._find_candidate(slot)):
                 self._evict_worker(worker, slot, f"it was down for {down_s:.0f} s")
                 if worker.disconnection is None:
                     self._connect_worker(worker, "it was evicted")
 
-    def _is_surplus(self, worker: Worker, slot: Slot) -> bool:
+    def _list_copies(self, slot: Slot) -> list[Worker]:
+        return [
+            worker
+            for worker in self.workers.values()
+            if (other := worker.member_slot)
+            and (other.group, other.shard) == (slot.group, slot.shard)
+        ]
+
+    def _is_redundant(self, worker: Worker, slot: Slot) -> bool:
+        has_server = any(self.get_replica(copy).is_serving for copy in self._list_copies(slot))
+        return has_server and not self.get_replica(worker).has_exclusive_kv
+
+    def _fence_surplus_holder(self, slot: Slot, first: Worker, second: Worker) -> None:
         """A slot has two active holders if a drain was cancelled after a spare had joined."""
-        replicas = self._groups[slot.group].replicas
-        return any(
-            replica.slot == slot
-            and other != worker.worker_id
-            and self.workers[other].record.mode == "active"
-            and replicas.is_protecting(other)
-            for other, replica in replicas.items()
-        )
+        for worker, other in ((first, second), (second, first)):
+            if self.groups[slot.group].is_status_current and self.get_replica(other).is_protecting:
+                logger.info("%s becomes a spare", worker.record.name)
+                self._fence_worker(worker, slot)
 
     def _can_drain(self, worker: Worker, slot: Slot) -> bool:
-        group = self._groups[slot.group]
-        remaining = [
-            other.worker_id
-            for other in self.workers.values()
-            if other.record.mode == "active"
-            and (other_slot := other.member_slot)
-            and (other_slot.group, other_slot.shard) == (slot.group, slot.shard)
-        ]
-        is_replaced = any(self.workers[other].member_slot == slot for other in remaining)
+        remaining = [copy for copy in self._list_copies(slot) if copy.record.mode == "active"]
+        is_replaced = any(copy.member_slot == slot for copy in remaining)
         return (
             bool(remaining)
             and (is_replaced or not self._find_candidate(slot))
-            and all(map(group.replicas.is_protecting, remaining))
-            and not group.scheduler.uses_worker(worker.worker_id)
+            and all(self.get_replica(copy).is_protecting for copy in remaining)
+            and not self.get_replica(worker).is_used
         )
+
+    def _remove_group(self, index: int) -> None:
+        logger.info("group %d is drained, and its workers become spares", index)
+        group = self.groups[index]
+        self.record.group_modes[index] = "removed"
+        for worker in self.workers.values():
+            if worker.record.slot and worker.record.slot.group == index:
+                worker.record.slot, worker.record.is_member = None, False
+                worker.reset_provisioning()
+                group.send_command(RemoveReplica(worker.worker_id, is_fenced=True))
+        self.epochs.propose_epoch(group)
 
     def _find_candidate(self, slot: Slot) -> Worker | None:
         """Prefer the slot's last holder, which may still have its weights and KV."""
@@ -299,7 +258,7 @@ class Membership:
         worker.record.slot, worker.record.is_member = slot, True
         worker.is_provisioning, worker.alive_at = False, self._clock.now
         self._release_slot(slot)
-        worker.join_epoch = self._propose_epoch()
+        worker.join_epoch = self.epochs.propose_epoch()
 
     def _evict_worker(self, worker: Worker, slot: Slot, reason: str) -> None:
         logger.warning("%s is evicted: %s", worker.record.name, reason)
@@ -307,11 +266,13 @@ class Membership:
         self._fence_worker(worker, slot)
 
     def _fence_worker(self, worker: Worker, slot: Slot) -> None:
-        worker.record.is_member, worker.is_provisioning, worker.graph = False, False, None
-        self._groups[slot.group].fence_replica(worker.worker_id)
+        group = self.groups[slot.group]
+        worker.record.is_member = False
+        worker.reset_provisioning()
+        group.send_command(RemoveReplica(worker.worker_id, is_fenced=True))
         self._release_slot(slot)
         self._configure_group(slot.group)
-        self._propose_epoch()
+        self.epochs.propose_epoch(group)
 
     def _release_slot(self, slot: Slot) -> None:
         """Turn the slot's fenced holders into spares, if a member holds it."""
@@ -320,43 +281,25 @@ class Membership:
             for record in holders:
                 record.slot = slot if record.is_member else None
 
-    def _propose_epoch(self) -> int:
-        self._proposed_epoch += 1
-        entry = EpochAdvanced(self._proposed_epoch, encode_cluster_record(self.record))
-        self._commits.append_entry(
-            entry, partial(self._enter_epoch, entry.epoch, self.record.eviction_count)
-        )
-        return entry.epoch
-
-    def _enter_epoch(self, epoch: int, eviction_count: int) -> None:
-        self.epoch, self.eviction_count = epoch, eviction_count
-        self._effects.set_epoch(epoch)
+    def _enter_epoch(self) -> None:
+        self._effects.set_epoch(self.epochs.committed)
+        if self.epochs.committed == self.epochs.proposed:  # No proposal waits for a group.
+            self.groups.stop_removed_groups()
         self.reconcile_slots()
 
     def _configure_group(self, group: int) -> None:
+        epoch = self.epochs.committed
         shards = {
             worker: slot.shard
             for worker in self.workers.values()
             if (slot := worker.member_slot)
             and slot.group == group
             and worker.incarnation
-            and worker.join_epoch <= self.epoch
+            and worker.join_epoch <= epoch
         }
-        members = [
-            Member(worker.worker_id, worker.record.address, worker.incarnation, worker.join_epoch)
-            for worker in shards
-        ]
         version = next(self._versions)
-        for worker, shard in shards.items():
-            if worker.graph:
-                copies = [w.worker_id for w in shards if shards[w] == shard and w != worker]
-                worker.configuration = Configure(
-                    version,
-                    self.epoch,
-                    worker.worker_id,
-                    worker.graph,
-                    members,
-                    replicas=copies if self._streams_kv else [],
-                    successors=[w.worker_id for w in shards if shards[w] == shard + 1],
-                )
-                self._effects.send_to_worker(worker.worker_id, worker.configuration)
+        for worker, configuration in build_configurations(
+            shards, version, epoch, streams_kv=self._streams_kv
+        ):
+            worker.configuration = configuration
+            self.publish_role(worker)

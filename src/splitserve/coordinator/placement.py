@@ -1,7 +1,7 @@
 """Assigns layers to shards and sizes the KV pool from the workers' memory."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import accumulate, pairwise, product
 from typing import NamedTuple
 
@@ -39,10 +39,10 @@ class Placement(msgspec.Struct, frozen=True):
     block_size: int = BLOCK_SIZE
 
 
-def list_slots(topology: Topology) -> list[Slot]:
-    """Return the slots in the order in which `--rpc` fills them."""
-    counts = topology.group_count, topology.copy_count, topology.shard_count
-    return [Slot(group, shard, copy) for group, copy, shard in product(*map(range, counts))]
+def list_slots(topology: Topology, groups: Iterable[int]) -> list[Slot]:
+    """Return the slots of `groups` in the order in which `--rpc` fills them."""
+    indices = product(groups, range(topology.copy_count), range(topology.shard_count))
+    return [Slot(group, shard, copy) for group, copy, shard in indices]
 
 
 def plan_placement(

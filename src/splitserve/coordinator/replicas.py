@@ -68,15 +68,13 @@ class ReplicaSet(dict[int, Replica]):
         is_complete = replica is not None and replica.has_weights and not replica.is_restoring
         return is_complete and self._detector.get_health(worker_id) == Health.HEALTHY
 
-    def is_redundant(self, worker_id: int, shard: int) -> bool:
-        """Return whether the shard's other live copies hold all but the worker's latest KV."""
-        others = [other for other in self._list_servers(shard) if other != worker_id]
-        if worker_id not in self:
-            return bool(others)
+    def has_exclusive_kv(self, worker_id: int, shard: int) -> bool:
+        """Return whether the shard's other live copies lack more than the worker's latest KV."""
+        others = [other for other in self.list_servers(shard) if other != worker_id]
         lengths = self._inventory.get_lengths(worker_id)
         exclusive_count = (lengths - self._inventory.get_max_lengths(others)).clip(0).sum()
         limit = RESTORING_LAG_TOKENS + lengths.sum() // 100
-        return bool(others and exclusive_count <= limit)
+        return bool(exclusive_count > limit)
 
     def build_router(self) -> Router:
         def create_candidate(worker_id: int) -> Candidate:
@@ -85,7 +83,7 @@ class ReplicaSet(dict[int, Replica]):
             return Candidate(worker_id, replica.slot.copy, cost)
 
         shards = range(self._topology.shard_count)
-        stages = [list(map(create_candidate, self._list_servers(shard))) for shard in shards]
+        stages = [list(map(create_candidate, self.list_servers(shard))) for shard in shards]
         link_costs = {
             link: HEALTH_COSTS[state.verdict.health] for link, state in self._detector.links.items()
         }
@@ -116,5 +114,5 @@ class ReplicaSet(dict[int, Replica]):
                 list_blocks = partial(list_blocks_by_priority, replica.slot.copy)
                 yield worker_id, catch_up.plan_fetch(worker_id, list_blocks)
 
-    def _list_servers(self, shard: int) -> list[int]:
+    def list_servers(self, shard: int) -> list[int]:
         return [worker_id for worker_id in self.list_sources(shard) if self[worker_id].has_weights]

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import itertools
+import math
 from array import array
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
@@ -52,6 +53,7 @@ class Sequence:
 
     def __init__(self, tag: int, request: SessionRequest, generated: Iterable[int] = ()) -> None:
         self.tag = tag
+        self.request = request
         self.tenant = request.tenant
         self.sampling = request.sampling.encode()
         self.tokens = array("i", request.prompt)
@@ -62,6 +64,10 @@ class Sequence:
         self.lane_outputs: dict[int, Output] = {}  # These two are for `Replication.VERIFY`.
         self.disputed_outputs: list[Output] = []
         self._stop_token_ids = request.stop_token_ids
+
+    def count_max_blocks(self, block_size: int) -> int:
+        # The final token is never an input, so it needs no KV.
+        return math.ceil((self.max_length - 1) / block_size)
 
     @property
     def position(self) -> int:

@@ -5,6 +5,8 @@ import logging
 
 from splitserve.coordinator.config import CoordinatorConfig
 from splitserve.coordinator.gateway_server import GatewayServer
+from splitserve.coordinator.group_handle import GroupFailedError
+from splitserve.coordinator.group_pool import GroupProcessPool
 from splitserve.coordinator.interface import Event
 from splitserve.coordinator.model_store import ModelStore
 from splitserve.coordinator.preemption import PreemptionMonitor
@@ -34,6 +36,7 @@ class CoordinatorServer:
         self._gateways = GatewayServer(
             self._dispatch_event, self._build_announcement, self._preemption.record_report
         )
+        self._pool = GroupProcessPool(config.group_command, config.topology.group_count)
         self._term: Term | None = None
         self._log_leader: str | None = None
         self._log_problem: str | None = "the log's members have not answered yet"
@@ -55,8 +58,10 @@ class CoordinatorServer:
             raise get_first_error(errors) from None
         finally:
             listener.close()
+            await self._pool.close()
 
     async def _serve_term(self, etcd: EtcdClient) -> None:
+        await self._pool.fill()
         logger.info("standing by")
         prefetcher = PromptPrefetcher(etcd, self._config.cluster_name)
         async with asyncio.TaskGroup() as tasks:
@@ -69,13 +74,21 @@ class CoordinatorServer:
         self._endpoint.epoch = leadership.epoch
         self._store.sent_bytes = 0
         self._term = Term(
-            self._config, self._store, etcd, leadership, self._gateways, prefetcher.chunks
+            self._config,
+            self._store,
+            etcd,
+            leadership,
+            self._gateways,
+            self._pool,
+            prefetcher.chunks,
         )
         prefetcher.chunks.clear()
         try:
             await self._term.run()
         except* LeadershipLostError:
             logger.warning("another coordinator has taken over")
+        except* GroupFailedError as errors:
+            logger.error("resigning, because %s", get_first_error(errors))
         except* UserError:
             raise
         except* Exception:
@@ -92,6 +105,10 @@ class CoordinatorServer:
             return None
         status = self._term.core.get_status()
         status.counters["weight_bytes_sent"] = self._store.sent_bytes
+        if status.state == "unavailable" and any(w.state == "loading" for w in status.workers):
+            status.reason = (
+                f"{status.reason}; {self._store.sent_bytes / 1e6:,.0f} MB of weights sent"
+            )
         return status.add_degradation("log", self._log_problem) if self._log_problem else status
 
     def _build_announcement(self) -> Announcement:

@@ -4,6 +4,7 @@ A gateway sees a session's committed state and nothing else. A new coordinator t
 empty, and loads each session when its gateway subscribes again.
 """
 
+from array import array
 from dataclasses import dataclass
 from functools import partial
 
@@ -11,6 +12,7 @@ from splitserve.coordinator.admission import Admission
 from splitserve.coordinator.channels import Channel, ChannelTable
 from splitserve.coordinator.clock import Clock
 from splitserve.coordinator.commit_queue import LOG_OUTAGE, CommitQueue
+from splitserve.coordinator.group_messages import GroupOutput
 from splitserve.coordinator.interface import Effects
 from splitserve.coordinator.sequence import Sequence, generate_ids
 from splitserve.coordinator.validation import ModelLimits, find_request_error
@@ -30,7 +32,7 @@ from splitserve.tokenlog.entries import (
     SessionFinished,
     SessionOpened,
     StoredSession,
-    TokenAppended,
+    TokensAppended,
 )
 
 DETACH_TIMEOUT_S = 1.0  # A session stays loaded this long without a subscriber.
@@ -39,19 +41,18 @@ PAUSE_TIMEOUT_S = 3.0  # An answer that waits this long for KV or capacity is re
 
 @dataclass(slots=True, eq=False)
 class Session:
-    committed: StoredSession
-    sequence: Sequence  # Runs ahead of `committed`.
+    sequence: Sequence  # Runs ahead of the log.
+    cached_token_count: int
+    finish_reason: FinishReason | None  # Set once it is committed.
     is_ending: bool  # Its finish or deletion is in the log, or on the way there.
     attached_at: float
     progressed_at: float
     is_submitted: bool = False
+    # Set until the session is logged, which waits for its group to report the cached prefix.
+    opening_channel: Channel | None = None
     snapshot_count: int = 0  # Replies that wait for a commit.
     pause_reason: str | None = None
-
-    @property
-    def is_committed(self) -> bool:
-        has_all_tokens = len(self.committed.token_ids) == self.sequence.position
-        return has_all_tokens and self.is_ending == (self.committed.finish_reason is not None)
+    reviewed_position: int = 0
 
 
 class SessionTable:
@@ -73,8 +74,16 @@ class SessionTable:
         self._tags = generate_ids(term)
         self._sessions_by_id: dict[str, Session] = {}
         self._sessions_by_tag: dict[int, Session] = {}
+        # By tag, so that the work for a token touches no `Session`: at 2,000 sessions, each object
+        # on that path is a CPU cache miss.
+        self._tokens: dict[int, array[int]] = {}  # `Sequence.tokens`.
+        self._positions: dict[int, int] = {}  # Committed.
         # Requests for sessions that are being loaded or deleted.
         self._held_requests: dict[str, list[Channel]] = {}
+
+    @property
+    def loading_count(self) -> int:
+        return len(self._held_requests)
 
     def is_loaded(self, tag: int) -> bool:
         return tag in self._sessions_by_tag
@@ -97,37 +106,54 @@ class SessionTable:
     def handle_load(self, session_id: str, stored: StoredSession | None) -> None:
         if stored:
             sequence = Sequence(stored.tag, stored.request, stored.token_ids)
-            session = self._add_session(stored, sequence)
+            session = self._add_session(sequence, stored.cached_token_count, stored.finish_reason)
             if sequence.finish_reason:  # The last coordinator may have stopped between two entries.
                 self._finish_session(session, sequence.finish_reason)
         self._release_requests(session_id)
 
-    def handle_token(self, sequence: Sequence) -> None:
-        session, token_id = self._sessions_by_tag[sequence.tag], sequence.tokens[-1]
-        entry = TokenAppended(sequence.tag, sequence.position, token_id)
-        self._commits.append_entry(entry, partial(self._deliver_token, session, token_id))
-        if finish_reason := sequence.finish_reason:
-            self._finish_session(session, finish_reason)
+    def handle_output(self, output: GroupOutput) -> None:
+        runs, sessions = self._admission.runs_by_id, self._sessions_by_tag
+        for run_id, cached_count in output.cached_counts.items():
+            if run := runs.get(run_id):
+                self._log_opening(sessions[run.sequence.tag], cached_count)
+        for run_id in output.declined_run_ids:
+            if run := runs.get(run_id):
+                self._log_opening(sessions[run.sequence.tag])
+        if output.token_ids:
+            entry = TokensAppended(output.tags, output.positions, output.token_ids)
+            entry = entry.select_rows(list(map(runs.__contains__, output.run_ids)))
+            for tag, token_id in zip(entry.tags, entry.token_ids, strict=True):
+                self._tokens[tag].append(token_id)
+            self._commits.append_entry(entry, partial(self._deliver_tokens, entry))
+        for run_id, reason in output.finish_reasons.items():
+            if run := runs.get(run_id):
+                self._finish_session(sessions[run.sequence.tag], reason)
 
     def review_sessions(self) -> None:
         """Report pauses, unload sessions without a client and refuse what the log cannot take."""
-        for session in list(self._sessions_by_tag.values()):
+        for tag, session in list(self._sessions_by_tag.items()):
+            if (position := self._positions[tag]) != session.reviewed_position:
+                session.reviewed_position, session.progressed_at = position, self._clock.now
+                session.pause_reason = None  # Each token tells its subscribers so.
             if self._is_attached(session):
                 session.attached_at = self._clock.now
                 if (pause_reason := self._find_pause_reason(session)) != session.pause_reason:
                     session.pause_reason = pause_reason
-                    self._publish_update(session, [])
+                    self._publish_status(session)
             elif self._clock.now - session.attached_at > DETACH_TIMEOUT_S:
                 self._stop_generating(session)
-                if session.is_committed:
+                is_finish_pending = session.is_ending and session.finish_reason is None
+                if position == session.sequence.position and not is_finish_pending:
                     self._remove_session(session)
+                    del self._positions[tag]
         if self._commits.is_unavailable:
             for channel, command in list(self.channels.requests.items()):
                 if not (isinstance(command, GetSession) and command.subscribe):
                     self.channels.send_refusal(channel, "redundancy_exhausted", LOG_OUTAGE)
 
     def _is_attached(self, session: Session) -> bool:
-        return bool(session.snapshot_count or self.channels.get_subscribers(session.committed.tag))
+        is_replying = session.snapshot_count or session.opening_channel
+        return bool(is_replying or self.channels.get_subscribers(session.sequence.tag))
 
     def _release_requests(self, session_id: str) -> None:
         for channel in self._held_requests.pop(session_id):
@@ -140,9 +166,11 @@ class SessionTable:
             return
         command, session = self.channels.requests[channel], self._sessions_by_id.get(session_id)
         tenant = (command.request if isinstance(command, OpenSession) else command).tenant
+        if session:
+            self._log_opening(session)
         if session is None and isinstance(command, OpenSession):
             self._open_session(channel, command)
-        elif session is None or session.committed.request.tenant != tenant:
+        elif session is None or session.sequence.request.tenant != tenant:
             message = f"session {session_id} does not exist"
             self.channels.send_refusal(channel, "session_not_found", message)
         elif isinstance(command, DeleteSession):
@@ -165,17 +193,26 @@ class SessionTable:
             self.channels.send_refusal(channel, "capacity_exceeded", "the session queue is full")
         else:
             sequence = Sequence(next(self._tags), request)
-            cached_count = self._admission.count_cached_tokens(sequence)
-            self._commits.append_entry(SessionOpened(sequence.tag, request, cached_count))
-            stored = StoredSession(sequence.tag, request, cached_count, [], None)
-            session = self._add_session(stored, sequence)
+            session = self._add_session(sequence, 0, None)
+            session.opening_channel = channel
             self._start_generating(session, is_resumed=False)
+            if sequence not in self._admission.running:
+                self._log_opening(session)
+
+    def _log_opening(self, session: Session, cached_count: int | None = None) -> None:
+        """Log a new session once. Without `cached_count`, no group has started it yet."""
+        if channel := session.opening_channel:
+            if cached_count is None:
+                cached_count = self._admission.estimate_cached_tokens(session.sequence)
+            sequence = session.sequence
+            session.opening_channel, session.cached_token_count = None, cached_count
+            self._commits.append_entry(SessionOpened(sequence.tag, sequence.request, cached_count))
             self._queue_snapshot(channel, session, subscribe=True)
 
     def _resume_session(self, channel: Channel, session: Session) -> None:
         if not session.is_ending and not session.is_submitted:
             # The context length may have been lowered since the session was opened.
-            if error := find_request_error(session.committed.request, self._limits):
+            if error := find_request_error(session.sequence.request, self._limits):
                 self.channels.send_refusal(channel, "invalid_request", error)
                 return
             self._start_generating(session, is_resumed=True)
@@ -183,8 +220,8 @@ class SessionTable:
 
     def _finish_session(self, session: Session, reason: FinishReason) -> None:
         def deliver_finish() -> None:
-            session.committed.finish_reason, session.pause_reason = reason, None
-            self._publish_update(session, [])
+            session.finish_reason, session.pause_reason = reason, None
+            self._publish_status(session)
 
         if not session.is_ending:
             session.is_ending = True
@@ -194,12 +231,13 @@ class SessionTable:
             )
 
     def _delete_session(self, channel: Channel, session: Session) -> None:
-        tag, session_id = session.sequence.tag, session.committed.request.session_id
+        tag, session_id = session.sequence.tag, session.sequence.request.session_id
 
         def complete_deletion() -> None:
             for subscriber in tuple(self.channels.get_subscribers(tag)):
                 message = f"session {session_id} was deleted"
                 self.channels.send_refusal(subscriber, "session_not_found", message)
+            del self._positions[tag]
             self._admission.erase_tag(tag)
             self.channels.send_reply(channel, Accepted(channel.number))
             self._release_requests(session_id)
@@ -210,16 +248,19 @@ class SessionTable:
         self._held_requests[session_id] = []
         self._commits.append_entry(SessionDeleted(tag), complete_deletion)
 
-    def _add_session(self, stored: StoredSession, sequence: Sequence) -> Session:
-        now = self._clock.now
-        session = Session(stored, sequence, stored.finish_reason is not None, now, now)
-        self._sessions_by_id[stored.request.session_id] = session
-        self._sessions_by_tag[stored.tag] = session
+    def _add_session(
+        self, sequence: Sequence, cached_count: int, finish_reason: FinishReason | None
+    ) -> Session:
+        now, tag = self._clock.now, sequence.tag
+        session = Session(sequence, cached_count, finish_reason, bool(finish_reason), now, now)
+        self._sessions_by_id[sequence.request.session_id] = self._sessions_by_tag[tag] = session
+        self._tokens[tag], self._positions[tag] = sequence.tokens, sequence.position
         return session
 
     def _remove_session(self, session: Session) -> None:
-        del self._sessions_by_id[session.committed.request.session_id]
-        del self._sessions_by_tag[session.committed.tag]
+        """The caller deletes the position, once no commit can refer to it."""
+        del self._sessions_by_id[session.sequence.request.session_id]
+        del self._sessions_by_tag[session.sequence.tag], self._tokens[session.sequence.tag]
 
     def _start_generating(self, session: Session, *, is_resumed: bool) -> None:
         session.is_submitted = True
@@ -236,36 +277,32 @@ class SessionTable:
             session.snapshot_count -= 1
             if (command := self.channels.requests.get(channel)) is None:
                 return
-            stored = session.committed
-            token_ids = list(stored.token_ids)
-            reasons = (
-                stored.finish_reason,
-                None if stored.finish_reason else self._find_pause_reason(session),
-            )
-            if isinstance(command, GetSession) and command.known_tag == stored.tag:
+            sequence, finish_reason = session.sequence, session.finish_reason
+            tag, start = sequence.tag, sequence.prompt_length
+            token_ids = sequence.tokens[start : start + self._positions[tag]].tolist()
+            reasons = finish_reason, None if finish_reason else self._find_pause_reason(session)
+            if isinstance(command, GetSession) and command.known_tag == tag:
                 update = SessionUpdate(channel.number, len(token_ids), token_ids, *reasons)
                 self.channels.send_update(channel, update)
             else:
-                request, cached_count = stored.request, stored.cached_token_count
-                snapshot = SessionSnapshot(
-                    channel.number, request, token_ids, cached_count, *reasons, stored.tag
+                fields = sequence.request, token_ids, session.cached_token_count
+                self.channels.send_reply(
+                    channel, SessionSnapshot(channel.number, *fields, *reasons, tag)
                 )
-                self.channels.send_reply(channel, snapshot)
-            if subscribe and not stored.finish_reason:
-                self.channels.add_subscriber(channel, stored.tag)
+            if subscribe and not finish_reason:
+                self.channels.add_subscriber(channel, tag)
 
         session.snapshot_count += 1
         self._commits.run_after_commit(send_snapshot)
 
-    def _deliver_token(self, session: Session, token_id: int) -> None:
-        session.committed.token_ids.append(token_id)
-        session.progressed_at, session.pause_reason = self._clock.now, None
-        self._publish_update(session, [token_id])
+    def _deliver_tokens(self, entry: TokensAppended) -> None:
+        self._positions.update(zip(entry.tags, entry.positions, strict=True))
+        self.channels.publish_tokens(entry)
 
-    def _publish_update(self, session: Session, token_ids: list[int]) -> None:
-        stored = session.committed
-        self.channels.publish_update(
-            stored.tag, len(stored.token_ids), token_ids, stored.finish_reason, session.pause_reason
+    def _publish_status(self, session: Session) -> None:
+        tag = session.sequence.tag
+        self.channels.publish_status(
+            tag, self._positions[tag], session.finish_reason, session.pause_reason
         )
 
     def _find_pause_reason(self, session: Session) -> str | None:
@@ -276,6 +313,9 @@ class SessionTable:
         if outage := self._admission.describe_outage(session.sequence):
             return outage
         is_stalled = self._clock.now - session.progressed_at > PAUSE_TIMEOUT_S
-        if is_stalled and session.committed.token_ids:
-            return self._admission.describe_delay(session.sequence)
+        if is_stalled and session.sequence.position:
+            is_running = session.sequence in self._admission.running
+            return (
+                "rebuilding KV or waiting for a worker" if is_running else "waiting for admission"
+            )
         return None

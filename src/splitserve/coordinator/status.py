@@ -1,29 +1,101 @@
-"""Describes workers, shards and missing redundancy for operators."""
+"""Describes groups, shards, workers and missing redundancy for operators."""
 
+from collections import Counter
 from collections.abc import Iterator
 
-from splitserve.coordinator.group import ReplicaGroup
-from splitserve.coordinator.health import Health
-from splitserve.coordinator.membership import Membership, Worker
-from splitserve.coordinator.placement import list_slots
-from splitserve.rpc.session_messages import ShardStatus, WorkerState, WorkerStatus
+from splitserve.coordinator.admission import Admission
+from splitserve.coordinator.commit_queue import LOG_OUTAGE, CommitQueue
+from splitserve.coordinator.membership import Membership
+from splitserve.coordinator.worker_state import Worker
+from splitserve.rpc.session_messages import (
+    ClusterStatus,
+    GroupState,
+    GroupSummary,
+    ShardStatus,
+    WorkerState,
+    WorkerStatus,
+)
+
+COUNTER_NAMES = (
+    "steps",
+    "repeated_steps",
+    "scheduled_tokens",
+    "recomputed_tokens",
+    "reroutes",
+    "lost_steps",
+    "rejected_steps",
+    "stale_replies",
+    "fenced_frames",
+    "health_changes",
+    "disputed_tokens",
+    "prefix_cache_queries",
+    "prefix_cache_hits",
+)
 
 
-def describe_worker(membership: Membership, worker: Worker) -> WorkerStatus:
-    group = membership.get_group(worker.worker_id)
-    lag_tokens = group.replicas[worker.worker_id].lag_tokens if group else 0
-    state, detail = _get_state(worker, group)
+def describe_cluster(
+    membership: Membership, admission: Admission, commits: CommitQueue
+) -> ClusterStatus:
+    groups = membership.groups.values()
+    outage = LOG_OUTAGE if commits.is_unavailable else _describe_outage(membership, admission)
+    degradations = list(_find_degradations(membership))
+    counters = Counter(dict.fromkeys(COUNTER_NAMES, 0))
+    for group in groups:
+        counters.update(group.status.counters)
+    block_count = len(groups) * membership.record.placement.block_count
+    status = ClusterStatus(
+        state="unavailable" if outage else "degraded" if degradations else "healthy",
+        reason=outage or "; ".join(degradations) or None,
+        epoch=membership.epochs.committed,
+        eviction_count=membership.epochs.eviction_count,
+        shards=_describe_shards(membership),
+        workers=[_describe_worker(membership, worker) for worker in membership.workers.values()],
+        groups=list(_describe_groups(membership)),
+        degraded_roles=("worker",) if degradations else (),
+        counters=dict(counters),
+        gauges={
+            "num_requests_running": len(admission.running),
+            "num_requests_waiting": admission.queued_count,
+            "kv_cache_usage_perc": 1 - sum(g.available_block_count for g in groups) / block_count,
+            "device_steps": sum(group.status.step_count for group in groups),
+            "device_overruns": sum(group.status.overrun_count for group in groups),
+        },
+    )
+    is_log_late = commits.is_stalled and not commits.is_unavailable
+    return status.add_degradation("log", LOG_OUTAGE) if is_log_late else status
+
+
+def _describe_outage(membership: Membership, admission: Admission) -> str | None:
+    if (outage := membership.groups.describe_outage()) is None:
+        return None
+    if admission.is_taking_over:
+        return "the coordinator is contacting the workers after its election"
+    members = [worker for worker in membership.workers.values() if worker.record.is_member]
+    if any(worker.pool and not worker.has_weights for worker in members):
+        loaded_count = sum(worker.has_weights for worker in members)
+        outage += f"; {loaded_count} of {len(members)} workers have loaded their weights"
+    return outage
+
+
+def _describe_groups(membership: Membership) -> Iterator[GroupSummary]:
+    for index in membership.record.list_groups():
+        group = membership.groups[index]
+        state: GroupState = "serving" if group.is_serving else "unavailable"
+        yield GroupSummary(index, state if group.is_active else "draining", group.run_count)
+
+
+def _describe_worker(membership: Membership, worker: Worker) -> WorkerStatus:
+    state, detail = _get_state(membership, worker)
     is_reachable = state == "refused" or membership.is_reachable(worker)
-    record = worker.record
+    record, lag_tokens = worker.record, membership.get_replica(worker).lag_tokens
     return WorkerStatus(record.name, record.address, state, detail, lag_tokens, is_reachable)
 
 
-def describe_shards(membership: Membership) -> list[ShardStatus]:
-    placement = membership.record.placement
+def _describe_shards(membership: Membership) -> list[ShardStatus]:
     shards = {
         (group, shard): ShardStatus(group, layers, [])
-        for group in range(placement.topology.group_count)
-        for shard, layers in enumerate(placement.layer_ranges)
+        for group in membership.record.list_groups()
+        for shard, layers in enumerate(membership.record.placement.layer_ranges)
     }
     holders = [(record.slot, record.name) for record in membership.record.workers if record.slot]
     for slot, name in sorted(holders):
@@ -31,31 +103,21 @@ def describe_shards(membership: Membership) -> list[ShardStatus]:
     return list(shards.values())
 
 
-def find_degradations(membership: Membership, groups: list[ReplicaGroup]) -> Iterator[str]:
+def _find_degradations(membership: Membership) -> Iterator[str]:
     """Yield each reason why the failure of one more worker might not be hidden."""
-    holders = {worker.record.slot: worker for worker in membership.workers.values()}
-    protected_slots = {
-        replica.slot
-        for group in groups
-        for worker_id, replica in group.replicas.items()
-        if group.replicas.is_protecting(worker_id)
-    }
-    for slot in list_slots(membership.record.placement.topology):
+    workers = membership.workers.values()
+    holders = {worker.record.slot: worker for worker in workers}
+    protected_slots = {w.member_slot for w in workers if membership.get_replica(w).is_protecting}
+    for slot in membership.record.list_slots():
         if slot not in holders:
             yield f"copy {slot.copy} of shard {slot.shard} in group {slot.group} has no worker"
         elif slot not in protected_slots:
-            status = describe_worker(membership, holders[slot])
-            yield f"{status.name} is {status.state}"
-    if rebuilding_count := sum(group.count_rebuilding_sequences() for group in groups):
-        yield f"the KV of {rebuilding_count} sessions is being rebuilt"
-    for group in groups:
-        for link, state in group.detector.links.items():
-            if state.verdict.health:
-                sender, receiver = (group.replicas[worker_id].name for worker_id in link)
-                yield f"the link from {sender} to {receiver} {state.verdict.reason}"
+            yield f"{holders[slot].record.name} is {_get_state(membership, holders[slot])[0]}"
+    for group in membership.groups.values():
+        yield from group.status.degradations
 
 
-def _get_state(worker: Worker, group: ReplicaGroup | None) -> tuple[WorkerState, str]:
+def _get_state(membership: Membership, worker: Worker) -> tuple[WorkerState, str]:
     record = worker.record
     if record.mode != "active" and not record.is_member:
         return "drained", ""
@@ -67,12 +129,5 @@ def _get_state(worker: Worker, group: ReplicaGroup | None) -> tuple[WorkerState,
         return "spare", ""
     if record.mode != "active":
         return "draining", "waiting for the shard's other copies to be complete"
-    if group is None:
-        return "loading", ""
-    verdict = group.detector.workers[worker.worker_id].verdict
-    if verdict.health:
-        return "down" if verdict.health == Health.DOWN else "suspect", f"it {verdict.reason}"
-    replica = group.replicas[worker.worker_id]
-    if not replica.has_weights:
-        return "loading", ""
-    return "restoring" if replica.is_restoring else "healthy", ""
+    replica = membership.get_replica(worker)
+    return replica.state, replica.detail

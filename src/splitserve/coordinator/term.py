@@ -1,4 +1,4 @@
-"""Connects one term's core to workers, gateways, the token log and the clock."""
+"""Connects one term's core to its groups, workers, gateways, the token log and the clock."""
 
 import asyncio
 import time
@@ -10,12 +10,13 @@ from splitserve.coordinator.clock import TICK_INTERVAL_S
 from splitserve.coordinator.config import CoordinatorConfig
 from splitserve.coordinator.core import CoordinatorCore
 from splitserve.coordinator.gateway_server import GatewayServer
+from splitserve.coordinator.group_messages import CommandBatch, GroupEvent, StartGroup
+from splitserve.coordinator.group_pool import GroupProcess, GroupProcessPool
 from splitserve.coordinator.model_store import ModelStore
-from splitserve.coordinator.validation import InvalidMessageError
 from splitserve.coordinator.worker_client import ClientContext, WorkerClient
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.session_messages import ToGateway
-from splitserve.rpc.worker_messages import ControlMessage, FromWorker, Hello
+from splitserve.rpc.worker_messages import FromWorker, Hello
 from splitserve.tokenlog.election import Leadership
 from splitserve.tokenlog.entries import LogEntry
 from splitserve.tokenlog.etcd import EtcdClient
@@ -34,6 +35,7 @@ class Term:
         etcd: EtcdClient,
         leadership: Leadership,
         gateways: GatewayServer,
+        pool: GroupProcessPool,
         prefetched_chunks: dict[bytes, bytes],
     ) -> None:
         self.core: CoordinatorCore | None = None  # Set only while the term serves.
@@ -44,6 +46,8 @@ class Term:
         self._log = TokenLog(etcd, leadership, self, config.retention_s, prefetched_chunks)
         self._worker_problems: dict[str, str] = {}
         self._endpoint = Endpoint(FromWorker, config.credentials)
+        self._pool = pool
+        self._groups: dict[int, GroupProcess] = {}
         self._workers: dict[int, WorkerClient] = {}
         self._requested_session_ids: list[str] = []
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -77,6 +81,8 @@ class Term:
                 await self._failure
             finally:
                 self.core = None
+                for process in self._groups.values():
+                    process.close()
 
     def describe_startup_problem(self) -> str | None:
         details = [f"{name} ({problem})" for name, problem in self._worker_problems.items()]
@@ -87,8 +93,6 @@ class Term:
             return
         try:
             self.core.handle_event(event, time.monotonic())
-        except InvalidMessageError:
-            raise
         except Exception as error:
             # The core may be inconsistent. The next term rebuilds it from the log and the workers.
             self.core = None
@@ -127,8 +131,22 @@ class Term:
     ) -> None:
         self._workers[worker_id].provision_worker(slot, sources)
 
-    def send_to_worker(self, worker_id: int, message: ControlMessage) -> None:
-        self._workers[worker_id].send_message(message)
+    def start_group(self, start: StartGroup) -> None:
+        def dispatch_message(message: GroupEvent | None) -> None:
+            index = start.index
+            self.dispatch_event(
+                events.GroupMessage(index, message) if message else events.GroupExited(index)
+            )
+
+        process = self._groups[start.index] = self._pool.take_process()
+        process.set_handler(dispatch_message)
+        process.send_message(start)
+
+    def stop_group(self, index: int) -> None:
+        self._groups.pop(index).close()
+
+    def send_to_group(self, index: int, batch: CommandBatch) -> None:
+        self._groups[index].send_message(batch)
 
     def send_to_gateway(self, gateway_id: int, message: ToGateway) -> None:
         self._gateways.send_message(gateway_id, message)
@@ -142,18 +160,17 @@ class Term:
             self._context.tasks.create_task(self._load_requested_sessions())
         self._requested_session_ids.append(session_id)
 
-    def load_tags(self, group: int, tags: Sequence[int]) -> None:
+    def load_tags(self, tags: Sequence[int]) -> None:
         async def load_tagged_sessions() -> None:
             sessions = await self._log.load_tagged_sessions(tags)
-            self.dispatch_event(events.TagsLoaded(group, tags, sessions))
+            self.dispatch_event(events.TagsLoaded(tags, sessions))
 
         self._context.tasks.create_task(load_tagged_sessions())
 
     async def _load_requested_sessions(self) -> None:
         session_ids, self._requested_session_ids = self._requested_session_ids, []
         sessions = await self._log.load_sessions(session_ids)
-        for session_id in session_ids:
-            self.dispatch_event(events.SessionLoaded(session_id, sessions.get(session_id)))
+        self.dispatch_event(events.SessionsLoaded(session_ids, sessions))
 
     async def _run_log(self) -> None:
         try:

@@ -1,4 +1,4 @@
-"""Keeps the control connection to one worker, and turns what happens on it into core events."""
+"""Keeps the connection that provisions one worker, and turns what happens on it into events."""
 
 import asyncio
 from collections.abc import Callable, Coroutine
@@ -8,13 +8,12 @@ from typing import Any
 from splitserve.coordinator import interface as events
 from splitserve.coordinator.model_store import ModelStore
 from splitserve.coordinator.remote_device import RemoteDevice
-from splitserve.coordinator.validation import InvalidMessageError
 from splitserve.errors import UserError, get_first_error
 from splitserve.model.shard import Shard
 from splitserve.rpc.connection import Connection, RemoteError
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.frame import Envelope
-from splitserve.rpc.worker_messages import ControlMessage, Data, Hello, ReadBlob, WorkerEvent
+from splitserve.rpc.worker_messages import Data, Hello, ReadBlob
 from splitserve.tensor.graph import hash_graph
 from splitserve.tensor.self_test import EXPECTED_DIGEST
 
@@ -46,10 +45,6 @@ class WorkerClient:
             context.endpoint.maintain_connection(address, self, self._report_failure)
         )
 
-    def send_message(self, message: ControlMessage) -> None:
-        if self._connection:
-            self._connection.send_message(message)
-
     def provision_worker(self, slot: events.Slot | None, sources: list[tuple[str, ...]]) -> None:
         context = self._context
 
@@ -63,7 +58,7 @@ class WorkerClient:
             # The handle covers all that determines KV, so no foreign checkpoint is restored.
             handle = f"{context.hello.cluster_id}.{slot.group}.{graph}.{EXPECTED_DIGEST[:16]}"
             await device.allocate_shard(shard, handle)
-            self._dispatch_event(events.KvPoolReady(self._worker_id, graph))
+            self._dispatch_event(events.KvPoolReady(self._worker_id, handle, graph))
             await device.load_shard(shard, sources[slot.shard])
             self._dispatch_event(events.WeightsReady(self._worker_id))
 
@@ -94,17 +89,7 @@ class WorkerClient:
         self._start_procedure(greet)
 
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
-        message = envelope.message
-        if isinstance(message, WorkerEvent):
-            try:
-                self._dispatch_event(
-                    events.WorkerMessage(
-                        self._worker_id, envelope.incarnation, envelope.epoch, message
-                    )
-                )
-            except InvalidMessageError as error:
-                connection.close(f"it sent an invalid {type(message).__name__}: {error}")
-        elif isinstance(message, ReadBlob) and not self._is_closed:
+        if isinstance(envelope.message, ReadBlob) and not self._is_closed:
             self._context.tasks.create_task(self._send_blob(connection, envelope))
 
     def handle_close(self, connection: Connection) -> None:

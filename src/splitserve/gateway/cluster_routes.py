@@ -13,9 +13,10 @@ from splitserve.gateway.errors import ApiError, JsonResponse
 from splitserve.gateway.metrics import Metrics
 from splitserve.model.tokenizer import Tokenizer
 from splitserve.rpc.address import parse_address
-from splitserve.rpc.session_messages import ChangeWorker
+from splitserve.rpc.session_messages import ChangeGroup, ChangeWorker
 
 _WORKER_ACTIONS: tuple[Literal["add", "drain", "remove"], ...] = ("add", "drain", "remove")
+_GROUP_ACTIONS: tuple[Literal["add", "drain"], ...] = ("add", "drain")
 
 
 class ClusterRoutes:
@@ -32,6 +33,7 @@ class ClusterRoutes:
         router.get("/health")(self.check_health)
         router.get("/metrics")(self.get_metrics)
         router.post("/admin/workers/{name}/{action}")(self.change_worker)
+        router.post("/admin/groups/{index}/{action}")(self.change_group)
 
     async def list_models(self) -> Response:
         return JsonResponse({"object": "list", "data": [self._describe_model()]})
@@ -50,6 +52,7 @@ class ClusterRoutes:
             "log_leader": self._pool.get_log_leader(),
             "epoch": 0,
             "eviction_count": 0,
+            "groups": [],
             "shards": [],
             "workers": [],
         }
@@ -83,6 +86,15 @@ class ClusterRoutes:
         )
         await command.wait_for_reply()
         return JsonResponse({"name": name, "action": action})
+
+    async def change_group(self, index: str, action: str) -> Response:
+        known_action = next((known for known in _GROUP_ACTIONS if known == action), None)
+        if known_action is None:
+            raise requests.create_value_error("action", "add or drain", action)
+        number = requests.parse_position("index", index)
+        command = Command(self._pool, lambda channel: ChangeGroup(channel, known_action, number))
+        await command.wait_for_reply()
+        return JsonResponse({"index": number, "action": action})
 
     def _describe_model(self) -> dict[str, Any]:
         return {

@@ -94,7 +94,8 @@ class Subscription(Exchange):
         # Once the session has existed, `OpenSession` could recreate it after a deletion.
         if self._request is not None and self._snapshot is None:
             return OpenSession(channel, self._request)
-        return GetSession(channel, self._session_id, self._tenant, subscribe=True)
+        known_tag = self._snapshot.tag if self._snapshot else 0
+        return GetSession(channel, self._session_id, self._tenant, True, known_tag)
 
     def handle_reply(self, reply: Reply) -> None:
         snapshot = self._snapshot

@@ -15,6 +15,7 @@ RefusalCode = Literal[
     "redundancy_exhausted", "capacity_exceeded", "session_not_found", "invalid_request"
 ]
 ClusterState = Literal["healthy", "degraded", "unavailable"]
+GroupState = Literal["serving", "draining", "unavailable"]
 WorkerState = Literal[
     "healthy", "suspect", "down", "loading", "restoring", "draining", "drained", "spare", "refused"
 ]
@@ -91,6 +92,14 @@ class ChangeWorker(Message):
     address: str | None = None  # Required to add an unknown worker.
 
 
+class ChangeGroup(Message):
+    """Form a replica group from spares, or drain one. The reply is `Refused` or `Accepted`."""
+
+    channel: int
+    action: Literal["add", "drain"]
+    index: int
+
+
 class OutageReport(Message):
     """Repeated to the standbys while the active coordinator cannot serve this gateway."""
 
@@ -136,6 +145,12 @@ class SessionUpdates(Message):
     updates: list[SessionUpdate]
 
 
+class GroupSummary(msgspec.Struct):
+    index: int
+    state: GroupState
+    session_count: int  # Those that are generating.
+
+
 class ShardStatus(msgspec.Struct):
     group: int
     layers: tuple[int, int]  # The end is exclusive.
@@ -161,6 +176,7 @@ class ClusterStatus(msgspec.Struct):
     counters: dict[str, int]  # Since the election.
     gauges: dict[str, float]
     degraded_roles: tuple[str, ...] = ()  # The roles that lack redundancy.
+    groups: list[GroupSummary] = []
 
     def add_degradation(self, role: str, reason: str) -> "ClusterStatus":
         return msgspec.structs.replace(
@@ -187,6 +203,6 @@ class Announcement(Message):
 
 
 SessionCommand = OpenSession | GetSession | FinishSession | DeleteSession
-ChannelMessage = SessionCommand | Unsubscribe | ChangeWorker
+ChannelMessage = SessionCommand | Unsubscribe | ChangeWorker | ChangeGroup
 FromGateway = ChannelMessage | OutageReport
 ToGateway = Accepted | Refused | SessionSnapshot | SessionUpdates | Announcement

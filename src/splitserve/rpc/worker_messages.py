@@ -45,6 +45,17 @@ class Hello(Message):
     term: int  # The epoch at which the coordinator was elected.
 
 
+class AttachScheduler(Message):
+    """Make this connection the one for `ControlMessage`s and `WorkerEvent`s.
+
+    The worker accepts it, and each later message on it, only while all three fields match.
+    """
+
+    term: int  # Of the latest `Hello`.
+    incarnation: int
+    kv_pool: str  # The handle of the latest `SetKvPool`, which differs between groups.
+
+
 class WorkerInfo(Message):
     incarnation: int  # Random per process.
     memory_limit: int

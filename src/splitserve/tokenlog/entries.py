@@ -1,5 +1,8 @@
 """What a coordinator appends to the token log, and what it reads back."""
 
+from collections.abc import Iterator
+from itertools import compress
+
 import msgspec
 
 from splitserve.rpc.session_messages import FinishReason, SessionRequest
@@ -15,10 +18,21 @@ class SessionOpened(Entry, frozen=True, tag=0):
     cached_token_count: int
 
 
-class TokenAppended(Entry, frozen=True, tag=1):
-    tag: int
-    position: int  # Includes this token, so the first is 1.
-    token_id: int
+class TokensAppended(Entry, frozen=True, tag=1):
+    """Tokens of any number of sessions. The fields are columns, with one row for each token."""
+
+    tags: list[int]
+    positions: list[int]  # Each includes its token, so a session's first is 1.
+    token_ids: list[int]
+
+    def iterate_rows(self) -> Iterator[tuple[int, int, int]]:
+        return zip(self.tags, self.positions, self.token_ids, strict=True)
+
+    def select_rows(self, selectors: list[bool]) -> "TokensAppended":
+        if all(selectors):
+            return self
+        columns = self.tags, self.positions, self.token_ids
+        return TokensAppended(*(list(compress(column, selectors)) for column in columns))
 
 
 class SessionFinished(Entry, frozen=True, tag=2):
@@ -37,7 +51,7 @@ class EpochAdvanced(Entry, frozen=True, tag=4):
     cluster_state: bytes
 
 
-LogEntry = SessionOpened | TokenAppended | SessionFinished | SessionDeleted | EpochAdvanced
+LogEntry = SessionOpened | TokensAppended | SessionFinished | SessionDeleted | EpochAdvanced
 
 
 class StoredSession(msgspec.Struct):

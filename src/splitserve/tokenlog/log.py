@@ -12,7 +12,7 @@ from typing import NoReturn, Protocol, TypeVar
 from splitserve.errors import get_first_error
 from splitserve.tokenlog.catalog import Catalog
 from splitserve.tokenlog.election import Leadership
-from splitserve.tokenlog.entries import EpochAdvanced, LogEntry, StoredSession
+from splitserve.tokenlog.entries import EpochAdvanced, LogEntry, StoredSession, TokensAppended
 from splitserve.tokenlog.etcd import EtcdClient
 from splitserve.tokenlog.etcd_messages import KeyValue, select_prefix
 from splitserve.tokenlog.keys import BUCKET_COUNT, parse_key_suffix
@@ -37,10 +37,10 @@ LOAD_GRACE_PERIOD_S = 1.0
 # The loads after an election share most of their chunks. Later ones are too rare for a cache.
 CHUNK_CACHE_DURATION_S = 20.0
 # These bound the decoding work that can fall into one iteration of the event loop.
-READ_GROUP_SIZE = 32
+READ_GROUP_SIZE = 64
 MAX_CONCURRENT_READS = 4
 SCAN_PAGE_SIZE = 256
-REPLAY_PAGE_SIZE = 64
+REPLAY_PAGE_SIZE = 128
 
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
@@ -176,10 +176,11 @@ class TokenLog:
         while True:
             await self._needs_lookup.wait()
             self._needs_lookup.clear()
-            entries = itertools.islice(self._writer.queue, MAX_ENTRY_COUNT)
-            await self._look_up_tags(
-                {entry.tag for entry in entries if not isinstance(entry, EpochAdvanced)}
-            )
+            tags: set[int] = set()
+            for entry in itertools.islice(self._writer.queue, MAX_ENTRY_COUNT):
+                if not isinstance(entry, EpochAdvanced):
+                    tags.update(entry.tags if isinstance(entry, TokensAppended) else [entry.tag])
+            await self._look_up_tags(tags)
             self._has_work.set()
 
     async def _look_up_tags(self, tags: set[int]) -> None:

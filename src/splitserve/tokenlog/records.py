@@ -62,7 +62,9 @@ class Segment(Record):
         self.token_ids += token_ids[len(overlap) :]
 
     def merge_segment(self, later: "Segment") -> None:
-        if later.token_ids:
+        if later.start == self.start + len(self.token_ids):  # The usual case, once per token.
+            self.token_ids += later.token_ids
+        elif later.token_ids:
             self.extend_tokens(later.start, later.token_ids)
         self.finish_reason = self.finish_reason or later.finish_reason
 

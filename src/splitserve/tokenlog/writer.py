@@ -17,7 +17,7 @@ from splitserve.tokenlog.entries import (
     SessionDeleted,
     SessionFinished,
     SessionOpened,
-    TokenAppended,
+    TokensAppended,
 )
 from splitserve.tokenlog.etcd_messages import select_key, select_prefix
 from splitserve.tokenlog.keys import KeySpace, hash_session_id
@@ -27,6 +27,7 @@ from splitserve.tokenlog.records import (
     IndexRecord,
     LeaderRecord,
     Record,
+    Segment,
     SegmentMap,
     StateRecord,
 )
@@ -36,6 +37,7 @@ CHECKPOINT_INTERVAL_S = 5.0
 
 # Limits per transaction. Together they stay below etcd's defaults of 128 operations and 1.5 MiB.
 MAX_ENTRY_COUNT = 2000
+MAX_TOKEN_COUNT = 8000
 MAX_ENTRY_OPERATION_COUNT = 40
 MAX_ENTRY_BYTE_COUNT = 256 * 1024
 MAX_RECORD_SIZE = 1024 * 1024
@@ -43,15 +45,20 @@ MAX_CHECKPOINT_COUNT = 16  # Two operations each.
 # Removing a session takes as many operations as opening it, so cleanup keeps up at any load.
 MAX_CLEANUP_OPERATION_COUNT = 48
 OPERATIONS_PER_REMOVAL = 3
+# Entries may use this much of the share of cleanup, if the previous transaction had none.
+LENDABLE_OPERATION_COUNT = 42
 
 
 class Batch(FencedTransaction):
     """A transaction, with what the writer must record once it has committed."""
 
-    def __init__(self, keys: KeySpace, previous: LeaderRecord) -> None:
+    def __init__(self, keys: KeySpace, previous: LeaderRecord, lent_count: int) -> None:
         leader = msgspec.structs.replace(previous, sequence=previous.sequence + 1)
         super().__init__(keys.leader, previous, leader)
+        self.max_entry_operation_count = MAX_ENTRY_OPERATION_COUNT + lent_count
+        self.max_cleanup_operation_count = MAX_CLEANUP_OPERATION_COUNT - lent_count
         self.entry_count = 0
+        self.token_count = 0
         self.needs_lookup = False  # The next entry has a tag that the catalog does not know yet.
         self.has_backlog = False
         self.has_maintenance = False
@@ -64,7 +71,8 @@ class Batch(FencedTransaction):
     def has_capacity(self) -> bool:
         return (
             self.entry_count < MAX_ENTRY_COUNT
-            and len(self.operations) < MAX_ENTRY_OPERATION_COUNT
+            and self.token_count < MAX_TOKEN_COUNT
+            and len(self.operations) < self.max_entry_operation_count
             and self.byte_count < MAX_ENTRY_BYTE_COUNT
         )
 
@@ -81,6 +89,7 @@ class LogWriter:
         self._catalog = catalog
         self._queued_epoch = leader.epoch
         self._unwritten_chunks: dict[bytes, bytes] | None = None  # Of the first queued entry.
+        self._had_cleanup = False
         self._checkpoint_time = 0.0
         self._checkpoint_tags: list[int] = []
         self._checkpoint_sequence: int | None = None  # Earlier batch records are being replaced.
@@ -103,7 +112,7 @@ class LogWriter:
 
     def create_batch(self) -> Batch:
         """Return an empty batch, which is a heartbeat."""
-        return Batch(self._keys, self._leader)
+        return Batch(self._keys, self._leader, 0 if self._had_cleanup else LENDABLE_OPERATION_COUNT)
 
     def fill_batch(self, batch: Batch, now: float, is_loaded: Callable[[int], bool]) -> None:
         while self.queue and batch.has_capacity() and self._add_entry(batch, self.queue[0], now):
@@ -142,12 +151,12 @@ class LogWriter:
             batch.leader.epoch = entry.epoch
             batch.put_record(self._keys.state, StateRecord(entry.cluster_state))
             return True
+        if isinstance(entry, TokensAppended):
+            return self._add_tokens(batch, entry)
         if entry.tag not in self._catalog.sessions:
             batch.needs_lookup = not self._catalog.is_known(entry.tag)
             return not batch.needs_lookup  # Entries of a removed session have no effect.
         match entry:
-            case TokenAppended():
-                self._add_token(batch, entry)
             case SessionFinished():
                 segment = batch.segments[entry.tag]
                 segment.finish_reason = segment.finish_reason or entry.reason
@@ -157,16 +166,27 @@ class LogWriter:
                 self._remove_session(batch, entry.tag)
         return True
 
-    def _add_token(self, batch: Batch, entry: TokenAppended) -> None:
-        segment = batch.segments[entry.tag]
-        previous = segment if segment.token_ids else self.tail.get(entry.tag, segment)
-        # Once committed, a gap would make every later leader fail to replay the batch records.
-        if previous.token_ids and entry.position != previous.end + 1:
-            raise ValueError(
-                f"TokenAppended.position is {entry.position} for tag {entry.tag}, "
-                f"expected {previous.end + 1}"
-            )
-        segment.extend_tokens(entry.position - 1, [entry.token_id])
+    def _add_tokens(self, batch: Batch, entry: TokensAppended) -> bool:
+        is_stored = list(map(self._catalog.sessions.__contains__, entry.tags))
+        if not (all(is_stored) or all(map(self._catalog.is_known, entry.tags))):
+            batch.needs_lookup = True
+            return False
+        batch.token_count += len(entry.tags)
+        segments, tail = batch.segments, self.tail
+        for tag, position, token_id in entry.select_rows(is_stored).iterate_rows():
+            segment = segments.get(tag)
+            previous = segment or tail.get(tag)
+            # Once committed, a gap would make every later leader fail to replay the batch records.
+            if previous and previous.token_ids and position != previous.end + 1:
+                raise ValueError(
+                    f"an appended token's position is {position} for tag {tag}, "
+                    f"expected {previous.end + 1}"
+                )
+            if segment:
+                segment.extend_tokens(position - 1, [token_id])
+            else:
+                segments[tag] = Segment(tag, position - 1, [token_id])
+        return True
 
     def _add_session(self, batch: Batch, entry: SessionOpened, now: float) -> bool:
         """A long prompt spans transactions. The last one makes the session visible."""
@@ -208,13 +228,14 @@ class LogWriter:
             is_in_batch = tag in batch.segments or tag in batch.opened_tags
             return is_in_batch or tag in self.tail or is_loaded(tag)
 
-        digests = self._catalog.pop_unreferenced_digests(MAX_CLEANUP_OPERATION_COUNT)
+        digests = self._catalog.pop_unreferenced_digests(batch.max_cleanup_operation_count)
         for digest in digests:
             batch.delete_keys(select_key(self._keys.get_chunk_key(digest)))
-        limit = (MAX_CLEANUP_OPERATION_COUNT - len(digests)) // OPERATIONS_PER_REMOVAL
+        limit = (batch.max_cleanup_operation_count - len(digests)) // OPERATIONS_PER_REMOVAL
         batch.expired_tags = self._catalog.pop_expired_tags(now, limit, is_in_use)
         for tag in batch.expired_tags:
             self._remove_session(batch, tag)
+        self._had_cleanup = bool(digests or batch.expired_tags)
 
     def _add_checkpoint(self, batch: Batch, now: float) -> None:
         """Move some of the tail into segments. After the last one, delete the batch records."""

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from splitserve.rpc.worker_messages import Configure, Hello, Member, Step
+from splitserve.rpc.worker_messages import AttachScheduler, Configure, Hello, Member, Step
 from splitserve.worker.interface import CommandError
 
 _UNCONFIGURED = Configure(
@@ -23,6 +23,7 @@ class Membership:
     def __init__(self, incarnation: int) -> None:
         self.configuration = _UNCONFIGURED
         self.peers: dict[int, Member] = {}  # By worker id. Empty while this worker is fenced.
+        self.kv_pool = ""  # The handle that the coordinator last asked for.
         self._incarnation = incarnation
         self._hello: Hello | None = None
         self._own_member: Member | None = None
@@ -39,10 +40,16 @@ class Membership:
                     f"coordinator of cluster {previous.cluster_id!r}"
                 )
             self.set_configuration(_UNCONFIGURED)
+            self.kv_pool = ""
         elif hello.term < previous.term:
             raise CommandError(f"term {hello.term} is older than the worker's term {previous.term}")
         self._hello = hello
         return is_other_cluster
+
+    def is_scheduler_allowed(self, attachment: AttachScheduler) -> bool:
+        """Groups use the same block generations, so a late message must not reach another's KV."""
+        term = self._hello.term if self._hello else -1
+        return attachment == AttachScheduler(term, self._incarnation, self.kv_pool)
 
     def set_configuration(self, configuration: Configure) -> None:
         self.configuration = configuration

@@ -3,6 +3,7 @@
 import numpy as np
 
 from splitserve.rpc.worker_messages import (
+    AttachScheduler,
     BlockHeader,
     ControlMessage,
     Data,
@@ -60,4 +61,6 @@ class Ping(Message):
 
 
 PeerMessage = Step | KvAppend | KvAck | KvRead | KvReadReply | Ping
-ToWorker = Hello | DeviceCommand | ControlMessage | PeerMessage | ReadBlob | Data | Done
+ToWorker = (
+    Hello | AttachScheduler | DeviceCommand | ControlMessage | PeerMessage | ReadBlob | Data | Done
+)

@@ -14,9 +14,11 @@ from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.frame import Envelope
 from splitserve.rpc.tls import Credentials
 from splitserve.rpc.worker_messages import (
+    AttachScheduler,
     Configure,
     ControlMessage,
     DeviceCommand,
+    Done,
     Hello,
     Message,
     ReadBlob,
@@ -75,6 +77,8 @@ class WorkerServer:
             self._endpoint,
         )
         self._control: Connection | None = None
+        self._scheduler: Connection | None = None
+        self._attachment = AttachScheduler(0, 0, "")  # Of `_scheduler`.
         self._requests: dict[Connection, set[asyncio.Task[None]]] = {}
 
     async def listen(self, host: str, port: int) -> asyncio.Server:
@@ -99,8 +103,8 @@ class WorkerServer:
     # Effects
 
     def send_to_coordinator(self, message: WorkerEvent) -> None:
-        if self._control:
-            self._control.send_message(message)
+        if connection := self._scheduler or self._control:
+            connection.send_message(message)
 
     def send_to_peer(self, worker_id: int, message: PeerMessage) -> bool:
         return self._peers.send_message(worker_id, message)
@@ -115,9 +119,11 @@ class WorkerServer:
 
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
         message = envelope.message
-        if envelope.request_id:
+        if isinstance(message, AttachScheduler):
+            self._attach_scheduler(connection, envelope)
+        elif envelope.request_id:
             self._start_request(connection, envelope)
-        elif connection is self._control and isinstance(message, ControlMessage):
+        elif self._may_control(connection) and isinstance(message, ControlMessage):
             self._core.handle_control_message(message, time.monotonic())
             if isinstance(message, Configure):
                 self._apply_membership()
@@ -132,9 +138,24 @@ class WorkerServer:
     def handle_close(self, connection: Connection) -> None:
         self._cancel_requests(connection)
         del self._requests[connection]
+        if connection is self._scheduler:
+            self._scheduler = None
         if connection is self._control:
             self._control = None
             logger.info("lost the coordinator: %s", connection.close_reason)
+
+    def _may_control(self, connection: Connection) -> bool:
+        if connection is self._scheduler:
+            return self._core.membership.is_scheduler_allowed(self._attachment)
+        return connection is self._control
+
+    def _attach_scheduler(self, connection: Connection, envelope: Envelope) -> None:
+        if self._core.membership.is_scheduler_allowed(envelope.message):
+            self._scheduler, self._attachment = connection, envelope.message
+            connection.send_reply(envelope.request_id, Done())
+        else:
+            reason = "the worker has restarted, or has another term or KV pool"
+            connection.send_error(envelope.request_id, reason)
 
     def _handle_run_result(self, result: RunResult) -> None:
         self._core.handle_run_result(result, time.monotonic())
@@ -188,6 +209,8 @@ class WorkerServer:
             has_left_cluster = self._accept_coordinator(connection, request)
             return partial(self._answer_hello, connection, has_left_cluster)
         if connection is self._control and isinstance(request, DeviceCommand):
+            if isinstance(request, SetKvPool):
+                self._core.membership.kv_pool = request.handle
             return partial(self._executor.execute_command, request, connection)
         if isinstance(request, ReadBlob):  # It changes nothing, and may come from any group.
             return partial(self._executor.execute_command, request, connection)

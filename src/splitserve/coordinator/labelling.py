@@ -1,0 +1,60 @@
+"""Loads the tokens of adopted blocks from the log, which returns them to the prefix cache."""
+
+from splitserve.coordinator.affinity import hash_prefixes
+from splitserve.coordinator.clock import Clock
+from splitserve.coordinator.group_handle import GroupHandle, GroupTable
+from splitserve.coordinator.group_messages import EraseTags, LabelBlocks
+from splitserve.coordinator.interface import Effects, TagsLoaded
+from splitserve.coordinator.sequence import Sequence
+
+PAGE_SIZE = 64
+WAIT_TIMEOUT_S = 3.0  # After this, a sequence recomputes its prefix instead of awaiting its labels.
+
+
+class BlockLabeller:
+    """Works from the newest session to the oldest, because the next turns continue recent ones."""
+
+    def __init__(self, groups: GroupTable, block_size: int, clock: Clock, effects: Effects) -> None:
+        self._groups = groups
+        self._block_size = block_size
+        self._clock = clock
+        self._effects = effects
+        self._tags: dict[int, None] = {}  # Ascending.
+        self._is_loading = False
+        self._wait_deadline = 0.0
+
+    @property
+    def is_awaited(self) -> bool:
+        return (self._is_loading or bool(self._tags)) and self._clock.now < self._wait_deadline
+
+    def record_adoption(self, group: GroupHandle, chain_lengths: dict[int, int]) -> None:
+        group.is_adopted, group.adopted_lengths = True, chain_lengths
+        group.status.outage = None  # Adoption needs a route, which the next status will show.
+        if chain_lengths:
+            self._tags = dict.fromkeys(sorted({*self._tags, *chain_lengths}))
+            self._wait_deadline = self._clock.now + WAIT_TIMEOUT_S
+
+    def discard_tag(self, tag: int) -> None:
+        """A session that runs again labels its blocks with its own tokens."""
+        self._tags.pop(tag, None)
+        for group in self._groups.values():
+            group.adopted_lengths.pop(tag, None)
+
+    def request_page(self) -> None:
+        if self._tags and not self._is_loading:
+            self._is_loading = True
+            count = min(PAGE_SIZE, len(self._tags))
+            self._effects.load_tags([self._tags.popitem()[0] for _ in range(count)])
+
+    def apply_page(self, page: TagsLoaded) -> None:
+        """Label the blocks of the page's tags, and erase those whose session is gone."""
+        absent_tags = set(page.tags) - {session.tag for session in page.sessions}
+        for group in self._groups.values():
+            if tags := sorted(absent_tags & group.adopted_lengths.keys()):
+                group.send_command(EraseTags(tags))
+            if sessions := [item for item in page.sessions if item.tag in group.adopted_lengths]:
+                group.send_command(LabelBlocks(sessions))
+            for session in sessions:
+                sequence = Sequence(session.tag, session.request, session.token_ids)
+                group.affinity.add_prefixes(hash_prefixes(sequence, self._block_size))
+        self._is_loading = False

@@ -1,0 +1,97 @@
+"""Runs the production core of a group's process."""
+
+from dataclasses import dataclass
+
+from splitserve.coordinator.clock import TICK_INTERVAL_S
+from splitserve.coordinator.group_core import GroupCore
+from splitserve.rpc.frame import Envelope
+from tests.simulation.engine import Process
+from tests.simulation.worker import alter_message
+
+
+@dataclass(eq=False)
+class SchedulerConnection:
+    coordinator: "SimulatedGroup"
+    worker: Process
+    attachment: object
+
+    def reset(self):
+        if self.worker.connection is self:
+            self.worker.connection = None
+        self.coordinator.call_later(0.001, self.coordinator.handle_reset, self)
+
+    def deliver_message(self, message):
+        if self.worker.core.membership.is_scheduler_allowed(self.attachment):
+            self.worker.receive_control_message(self, message)
+        else:
+            self.reset()
+
+
+class SimulatedGroup(Process):
+    """It has its parent's name, because both use the same network links."""
+
+    def __init__(self, parent, start):
+        super().__init__(parent.engine, parent.name)
+        self.index = start.index
+        self.core = GroupCore(start, self, self.engine.now)
+        self._parent = parent
+        self._world = parent.world
+        self._attachments = {}
+        self._connections = {}
+        self.call_repeatedly(TICK_INTERVAL_S, lambda: self.core.handle_tick(self.engine.now))
+        self.call_repeatedly(0.1, self._open_connections)
+
+    def receive_commands(self, batch):
+        self.core.handle_commands(batch, self.engine.now)
+
+    def handle_reset(self, connection):
+        worker_id = connection.worker.worker_id
+        if self._connections.get(worker_id) is connection:
+            del self._connections[worker_id]
+            self.core.handle_disconnection(worker_id, "connection reset", self.engine.now)
+
+    def receive_worker_message(self, connection, message, origin):
+        worker_id = connection.worker.worker_id
+        # Stricter than TCP: a fenced worker's messages arrive even after its connection closed.
+        if self._parent.is_fenced(worker_id, origin.epoch):
+            message = alter_message(message)
+        elif self._connections.get(worker_id) is not connection:
+            return
+        envelope = Envelope(origin.epoch, origin.incarnation, 0, message)
+        self.core.handle_worker_message(worker_id, envelope, self.engine.now)
+
+    def _open_connections(self):
+        for worker_id, attachment in self._attachments.items():
+            worker = self._world.workers[worker_id]
+            if (
+                worker_id not in self._connections
+                and self._world.network.can_connect(self, worker)
+                and worker.core.membership.is_scheduler_allowed(attachment)
+            ):
+                if worker.connection:
+                    worker.connection.reset()
+                worker.connection = SchedulerConnection(self, worker, attachment)
+                self._connections[worker_id] = worker.connection
+                self.core.handle_connection(worker_id, self.engine.now)
+
+    # The core's effects
+
+    def connect_worker(self, worker_id, address, attachment):
+        self._attachments[worker_id] = attachment
+        self.call_later(0.003, self._open_connections)
+
+    def release_worker(self, worker_id):
+        del self._attachments[worker_id]
+        # The worker is not told, so it still receives the messages that are on their way.
+        self._connections.pop(worker_id, None)
+
+    def send_to_worker(self, worker_id, message):
+        assert worker_id in self._attachments
+        if connection := self._connections.get(worker_id):
+            self._world.network.send_message(
+                self, connection.worker, connection.deliver_message, message
+            )
+
+    def send_to_coordinator(self, message):
+        parent = self._parent
+        self._world.network.send_reliably(self, parent, parent.receive_group_message, self, message)
