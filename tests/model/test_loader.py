@@ -111,7 +111,7 @@ def test_unknown_model_is_named(spec):
         load_model(spec)
 
 
-def test_fingerprint_depends_on_contents_and_not_on_location(tmp_path, monkeypatch):
+def test_fingerprint_depends_on_contents_and_not_on_location(tmp_path):
     spec = write_checkpoint(tmp_path / "first")
     fingerprints = [load_model(spec).fingerprint]
     assert [load_model(write_checkpoint(tmp_path / "second")).fingerprint] == fingerprints
@@ -119,9 +119,21 @@ def test_fingerprint_depends_on_contents_and_not_on_location(tmp_path, monkeypat
     fingerprints.append(load_model(spec).fingerprint)
     update_json(tmp_path / "first" / "config.json", rope_scaling=LLAMA3_SCALING)
     fingerprints.append(load_model(spec).fingerprint)
+    assert len(set(fingerprints)) == 3
+
+
+def test_fingerprint_in_stored_logs_stays_valid():
+    assert load_model("synthetic:tiny").fingerprint == "921a4a1a3022d5d7a08a5e2a718c3b7a"
+
+
+def test_packing_changes_the_handles_but_not_the_fingerprint(monkeypatch):
+    old = load_model("synthetic:tiny")
     monkeypatch.setattr(layout, "PANEL_ROWS", 8)
-    fingerprints.append(load_model(spec).fingerprint)
-    assert len(set(fingerprints)) == 4
+    new = load_model("synthetic:tiny")
+    assert old.fingerprint == new.fingerprint
+    old_shard, new_shard = (model.build_shard(range(6), block_count=1) for model in (old, new))
+    for old_buffer, new_buffer in zip(old_shard.buffers, new_shard.buffers, strict=True):
+        assert old_buffer.handle != new_buffer.handle
 
 
 def test_file_changed_after_loading_is_refused(tmp_path):

@@ -36,7 +36,9 @@ CredentialsOption = Annotated[
 ModelOption = Annotated[
     str,
     typer.Option(
-        "--model", "-m", help="A checkpoint directory, a Hugging Face id or synthetic:PROFILE."
+        "--model",
+        "-m",
+        help="A GGUF file, a checkpoint directory, a Hugging Face id or synthetic:PROFILE.",
     ),
 ]
 ThreadsOption = Annotated[

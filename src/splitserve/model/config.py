@@ -1,7 +1,7 @@
 """The hyperparameters of a Llama-family model, and their parsing from `config.json`."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from typing import Annotated, Any
 
 import msgspec
@@ -42,6 +42,14 @@ class ModelConfig:
     has_qkv_bias: bool = False
     has_output_bias: bool = False
     has_ffn_bias: bool = False
+
+    def get_identity(self) -> dict[str, object]:
+        """Return the non-default fields, so that adding a field changes no fingerprint."""
+        return {
+            field.name: value
+            for field in fields(self)
+            if (value := getattr(self, field.name)) != field.default
+        }
 
 
 class _RopeSettings(msgspec.Struct):

@@ -37,9 +37,10 @@ class Model:
         self.config = config
         self._tensors = tensors
         self._layer_bytes = layer_bytes
-        tensor_types = [(key, tensors[key].type) for key in llama.list_tensors(config)]
-        identity = (config, tensor_types, content_id, layer_bytes, compute_packing_version())
-        self.fingerprint = hash_value(identity)[:32]
+        # The log stores the fingerprint, so it must depend on the model and not on this program.
+        self.fingerprint = hash_value((config.get_identity(), content_id, layer_bytes))[:32]
+        buffer_format = (compute_packing_version(), list(llama.list_tensors(config)))
+        self._handle_prefix = hash_value((self.fingerprint, buffer_format))[:32]
 
     def build_shard(
         self,
@@ -57,7 +58,7 @@ class Model:
         buffers: dict[str, WeightBuffer] = {}
         weights: dict[str, Weight] = {}
         for group, shapes in llama.list_tensor_groups(config, layers).items():
-            handle = f"{self.fingerprint}.{group}"
+            handle = f"{self._handle_prefix}.{group}"
             packed = PackedTensors(handle, {name: self._tensors[name] for name in shapes})
             buffers[group] = create_buffer(handle, packed.size, packed.read_range)
             weights |= packed.weights
@@ -67,7 +68,7 @@ class Model:
             if size > 0:
                 group = f"padding-{layer}"
                 read_range = partial(synthetic.generate_bytes, group)
-                buffers[group] = create_buffer(f"{self.fingerprint}.{group}", size, read_range)
+                buffers[group] = create_buffer(f"{self._handle_prefix}.{group}", size, read_range)
 
         return Shard(
             tuple(buffers.values()),

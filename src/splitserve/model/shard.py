@@ -20,7 +20,7 @@ class Blob:
 
 @dataclass(frozen=True)
 class WeightBuffer:
-    handle: str  # Includes the model's fingerprint, so equal handles mean equal contents.
+    handle: str  # Covers the model and its packing, so equal handles mean equal contents.
     size: int
     blobs: tuple[Blob, ...]
 

@@ -82,7 +82,7 @@ class Tokenizer:
             raise UserError(f"the tokenizer of model {name!r} is invalid: {error}") from None
         self.eos_token_ids = tuple(sorted({self._get_eos_token_id(token) for token in eos_tokens}))
         # Lets a gateway, which has no weights, check that it matches the coordinator's model.
-        self.fingerprint = hash_value((config, source, self.eos_token_ids))[:32]
+        self.fingerprint = hash_value((config.get_identity(), source, self.eos_token_ids))[:32]
         self._special_ids = {
             token.content: token_id
             for token_id, token in self._encoder.added_tokens.items()
