@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 from dataclasses import dataclass, field
 
 from splitserve.rpc import session_messages as messages
@@ -176,8 +177,11 @@ class FakeCoordinator:
             await asyncio.sleep(0.02)
 
     async def _generate_tokens(self):
+        step_time = time.monotonic()
         while True:
-            await asyncio.sleep(self.step_interval_s)
+            # A step's own duration must not lower the token rate.
+            await asyncio.sleep(step_time + self.step_interval_s - time.monotonic())
+            step_time = time.monotonic()
             if self.is_replying and not self.is_silent:
                 if not self.pause_reason:
                     for session in {state[0] for state in self.subscriptions.values()}:
