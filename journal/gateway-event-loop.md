@@ -57,8 +57,7 @@ seven times. The floor is a Python loop that sends 290 bytes to each of 1,000 lo
 | ...encoding every event before the first write | 25.7 (22.0-28.0) |
 | ...and plain numbers for the two per-token metrics | 23.1 (19.8-25.1) |
 
-The gateway now has one `call_soon` for all streams and the plain metrics. The rest of the profile
-is flat: after the write, no line of the token path has 2% of the samples.
+The gateway now has one `call_soon` for all streams and the plain metrics.
 
 - **Writing in the callback fails under overload.** With starved cores and 400 streams it delivered
   4,001, 2,801 and 2,362 tokens/s, against 7,773, 6,658 and 4,296 for the old code beside it. The
@@ -80,3 +79,20 @@ is flat: after the write, no line of the token path has 2% of the samples.
 left are JSON decoding, the send to the coordinator and the echo of `prompt_token_ids`, about a
 tenth each. Parsing a 7,920-token chat with SmolLM2's template and tokenizer takes 0.9 ms, so a
 tokenization cache was not built.
+
+## Tokens and turns together
+
+One rough run each of `measure_gateway --streams N`, which offers 27 tokens/s per stream:
+
+| Streams | Version | Tokens/s | CPU, % of a core | µs per token | p99 gap, ms |
+|---|---|---|---|---|---|
+| 1,000 | Before | 19,643 | 92 | 46.9 | 150 |
+| 1,000 | After | 25,030 | 87 | 34.9 | 157 |
+| 2,000 | Before | 22,498 | 99 | 44.1 | 137 |
+| 2,000 | After | 34,092 | 94 | 27.5 | 266 |
+
+A saturated gateway merges tokens, which lowers its time per token. The gaps at saturation did not
+improve, and at 2,000 streams they were longer. One gateway now saturates near 1,000 streams, not
+2,000: that load needs three, or four to survive the loss of one. In a profile at 1,000 streams, the
+socket write had 43% of the samples and the route handlers 15%; no other line had more than 5%.
+Python cannot remove the write, so further capacity comes from more gateway processes.
