@@ -121,7 +121,7 @@ def measure_peer(options, cases):
     return report["durations"]
 
 
-async def time_requests(client, prompts, max_tokens):
+async def time_requests(client, prompts, max_tokens, *, expects_cache_hits=False):
     """Return the elapsed seconds, and each prompt extended by its answer."""
     started_at = time.perf_counter()
     outputs = await asyncio.gather(
@@ -129,6 +129,10 @@ async def time_requests(client, prompts, max_tokens):
     )
     duration_s = time.perf_counter() - started_at
     assert all(len(output.token_ids) == max_tokens for output in outputs)
+    cached_counts = [output.usage["prompt_tokens_details"]["cached_tokens"] for output in outputs]
+    expected_count = len(prompts[0]) - 1 if expects_cache_hits else 0
+    if set(cached_counts) != {expected_count}:
+        print(f"warning: expected {expected_count} cached tokens per prompt, got {cached_counts}")
     pairs = zip(prompts, outputs, strict=True)
     return duration_s, [prompt + output.token_ids for prompt, output in pairs]
 
@@ -140,7 +144,9 @@ async def time_cases(gateways, cases, decode_length):
     async with AsyncClient(gateways) as client:
         for prompts in cases:
             prefill_s, sequences = await time_requests(client, prompts, 1)
-            decode_s, sequences = await time_requests(client, sequences, decode_length)
+            decode_s, sequences = await time_requests(
+                client, sequences, decode_length, expects_cache_hits=True
+            )
             durations.append((prefill_s, decode_s))
             answers += sequences
     return durations, answers

@@ -65,3 +65,11 @@ The tests' converter and the loader could share a misconception, so these checks
 
 No published GGUF file was available. The real files were written by the `gguf` package and
 `llama-quantize`, and downloads from a repository were tested against a mock Hub.
+
+## Mistakes
+
+- The fingerprint included the packing version, so adding the quantized types to the packed sample made
+  every stored log belong to "another model". The packing now affects only buffer handles.
+- The first comparison with dequantized weights had errors of up to 5% and failed at that tolerance.
+  The random model amplified the rounding of activations to 8 bits. With norm gains of 0.4, the errors
+  are 0.6% to 2.2%, and the tolerance is 2.5%.
