@@ -126,6 +126,9 @@ class AsyncClient:
     async def get_status(self) -> Json:
         return await self._fetch_json("GET", "/status")
 
+    async def get_activity(self) -> Json:
+        return await self._fetch_json("GET", "/activity")
+
     async def change_worker(self, action: str, name: str, address: str | None = None) -> None:
         """Start to `add`, `drain` or `remove` a worker. The client's key must be the admin key."""
         path = f"/admin/workers/{quote(name, safe='')}/{action}"
@@ -323,6 +326,7 @@ class Client:
     cancel_session = _wrap_call(AsyncClient.cancel_session)
     delete_session = _wrap_call(AsyncClient.delete_session)
     get_status = _wrap_call(AsyncClient.get_status)
+    get_activity = _wrap_call(AsyncClient.get_activity)
     change_worker = _wrap_call(AsyncClient.change_worker)
     change_group = _wrap_call(AsyncClient.change_group)
 

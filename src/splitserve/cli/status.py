@@ -1,17 +1,28 @@
 """`splitserve status`."""
 
+import contextlib
 import json
-from typing import Annotated, Any
+import time
+from typing import TYPE_CHECKING, Annotated, Any, NoReturn
 
 import typer
 from rich import box
-from rich.console import Console
+from rich.console import Console, Group
+from rich.live import Live
 from rich.table import Table
 from rich.text import Text
 
 from splitserve.cli.gateway_client import DEFAULT_URL, DirectoryOption, open_client
 from splitserve.cli.options import ApiKeyOption, UrlOption
+from splitserve.errors import UserError
 
+if TYPE_CHECKING:
+    from splitserve.client import Client
+
+WATCH_INTERVAL_S = 0.5
+NOTICE_INTERVAL_S = 3.0
+
+_SEVERITY_STYLES = {"info": "", "warning": "yellow", "critical": "red"}
 _STATE_STYLES = {
     "healthy": "green",
     "spare": "cyan",
@@ -27,28 +38,72 @@ def show_status(
     directory: DirectoryOption = None,
     api_key: ApiKeyOption = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print the body of /status.")] = False,
+    watch: Annotated[
+        bool, typer.Option("--watch", help="Keep updating, and print events, until Ctrl-C.")
+    ] = False,
 ) -> None:
     """Show the state of the cluster, its shards and its workers."""
+    if watch and as_json:
+        raise UserError("--watch and --json cannot be combined")
+    console = Console(markup=False, highlight=False, emoji=False)
     with open_client(url, directory, api_key) as client:
         status = client.get_status()
-    if as_json:
-        print(json.dumps(status, indent=2))
-        return
-    console = Console(markup=False, highlight=False, emoji=False)
-    console.print(_build_summary(status))
-    if status["workers"]:
-        console.print(_build_worker_table(status))
+        if as_json:
+            print(json.dumps(status, indent=2))
+        elif watch:
+            with contextlib.suppress(KeyboardInterrupt):
+                _watch_cluster(client, console)
+        else:
+            console.print(_build_report(status, client.get_activity()["recovery"]))
+
+
+def _watch_cluster(client: "Client", console: Console) -> NoReturn:
+    """Print a line per event. A terminal also shows the current report below the lines."""
+    from splitserve.client import GatewayError  # See `open_client`.
+
+    last_event_time, last_notice, next_notice_time = 0.0, None, 0.0
+    with Live(console=console, auto_refresh=False) as live:
+        while True:
+            try:
+                status, activity = client.get_status(), client.get_activity()
+            except GatewayError as error:
+                notice = f"no status ({error.code}); retrying"
+                live.update(Text(f"{notice}: {error}", "red"), refresh=True)
+            else:
+                for event in [e for e in activity["events"] if e["time"] > last_event_time]:
+                    last_event_time = event["time"]
+                    _print_event(console, event["time"], event["severity"], event["message"])
+                notice = activity["recovery"]
+                live.update(_build_report(status, notice), refresh=True)
+            if notice is None or console.is_terminal:
+                last_notice = None
+            elif notice != last_notice and time.monotonic() >= next_notice_time:
+                last_notice, next_notice_time = notice, time.monotonic() + NOTICE_INTERVAL_S
+                _print_event(console, time.time(), "info", notice)
+            time.sleep(WATCH_INTERVAL_S)
+
+
+def _print_event(console: Console, unix_time: float, severity: str, message: str) -> None:
+    timestamp = time.strftime("%H:%M:%S", time.localtime(unix_time))
+    console.print(f"{timestamp} {message}", style=_SEVERITY_STYLES[severity], soft_wrap=True)
+
+
+def _build_report(status: dict[str, Any], recovery: str | None) -> Group:
+    summary = _build_summary(status, recovery)
+    return Group(summary, _build_worker_table(status)) if status["workers"] else Group(summary)
 
 
 def _format_state(state: str) -> Text:
     return Text(state, _STATE_STYLES.get(state, "yellow"))
 
 
-def _build_summary(status: dict[str, Any]) -> Table:
+def _build_summary(status: dict[str, Any], recovery: str | None) -> Table:
     table = Table.grid(padding=(0, 2))
     table.add_row("State", _format_state(status["state"]))
     if status["reason"]:
         table.add_row("Reason", status["reason"])
+    if recovery:
+        table.add_row("Recovery", recovery)
     table.add_row("Model", status["model"])
     table.add_row("Coordinator", status["coordinator"] or "none")
     table.add_row("Log leader", status["log_leader"] or "none")

@@ -4,6 +4,7 @@ import time
 from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import accumulate
+from typing import get_args
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector
 from prometheus_client.core import (
@@ -11,12 +12,13 @@ from prometheus_client.core import (
     GaugeMetricFamily,
     HistogramMetricFamily,
     Metric,
+    SummaryMetricFamily,
 )
 from prometheus_client.registry import Collector
 
 from splitserve.gateway.coordinators import CoordinatorPool
 from splitserve.gateway.metadata import get_prompt_ids
-from splitserve.rpc.session_messages import SessionRequest
+from splitserve.rpc.session_messages import ClusterState, ClusterStatus, SessionRequest
 
 PREFIX = "splitserve:"
 STALL_THRESHOLD_S = 0.1
@@ -24,6 +26,36 @@ STALL_THRESHOLD_S = 0.1
 _STALL_BUCKETS = (0.15, 0.2, 0.3, 0.5, 1, 2, 5, 10, 30, 60)
 _TOKEN_BUCKETS = (0.01, 0.025, 0.04, 0.05, 0.075, 0.1, *_STALL_BUCKETS)
 _REQUEST_BUCKETS = (0.05, 0.1, *_STALL_BUCKETS, 120, 300, 600)
+_LENGTH_BUCKETS = (10, 20, 50, 100, 200, 500, 1000, 2000, 5000, 10_000, 20_000, 50_000, 100_000)
+
+_CLUSTER_DESCRIPTIONS = {
+    "num_requests_running": "Sessions that are generating.",
+    "num_requests_waiting": "Sessions that wait for admission.",
+    "kv_cache_usage_perc": "KV blocks in use, from 0 to 1.",
+    "prefix_cache_queries": "Tokens looked up in the prefix cache.",
+    "prefix_cache_hits": "Tokens found in the prefix cache.",
+    "steps": "Steps sent to a pipeline.",
+    "repeated_steps": "Steps that were hedged on another route, or abandoned.",
+    "reroutes": "Moves of a session to another route.",
+    "recomputed_tokens": "Tokens computed again after a reroute.",
+    "fenced_frames": "Messages dropped because their worker was fenced.",
+    "disputed_tokens": "Tokens on which two copies disagreed.",
+}
+
+
+class PeakHistogram(Histogram):
+    """Also keeps the largest observation, which buckets give only approximately."""
+
+    _maximum = 0.0
+
+    def observe(self, amount: float, exemplar: dict[str, str] | None = None) -> None:
+        super().observe(amount, exemplar)
+        self._maximum = max(self._maximum, amount)
+
+    def pop_maximum(self) -> float:
+        """Return the largest observation since the previous call, or 0."""
+        maximum, self._maximum = self._maximum, 0.0
+        return maximum
 
 
 class TokenMetrics(Collector):
@@ -65,6 +97,9 @@ class Metrics(Collector):
         self.request_latency = self._add_histogram(
             "e2e_request_latency_seconds", "Time from request to last token.", _REQUEST_BUCKETS
         )
+        self.prompt_lengths = self._add_histogram(
+            "request_prompt_tokens", "Prompt length of new sessions.", _LENGTH_BUCKETS
+        )
         self.stalls = self._add_histogram(
             "stall_seconds", f"Gaps between tokens above {STALL_THRESHOLD_S} s.", _STALL_BUCKETS
         )
@@ -75,15 +110,24 @@ class Metrics(Collector):
     def collect(self) -> Iterator[Metric]:
         status = self._pool.get_status()
         states = GaugeMetricFamily(PREFIX + "state", "1 for the current state.", labels=["state"])
-        for state in ("healthy", "degraded", "unavailable"):
+        for state in get_args(ClusterState):
             states.add_metric([state], state == (status.state if status else "unavailable"))
         yield states
         if status is None:
             return
-        for key, count in status.counters.items():
-            yield CounterMetricFamily(self._get_name(key), "Cluster-wide, in this term.", count)
-        for key, value in status.gauges.items():
-            yield GaugeMetricFamily(self._get_name(key), "Cluster-wide.", value)
+        yield from _collect_redundancy(status)
+        counters = dict(status.counters)
+        if "log_commits" in counters:
+            yield SummaryMetricFamily(
+                PREFIX + "log_commit_seconds",
+                "Duration of the token log's transactions.",
+                count_value=counters.pop("log_commits"),
+                sum_value=counters.pop("log_commit_us") / 1e6,
+            )
+        for family, values in ((CounterMetricFamily, counters), (GaugeMetricFamily, status.gauges)):
+            for key, value in values.items():
+                description = _CLUSTER_DESCRIPTIONS.get(key, "From the active coordinator.")
+                yield family(self._get_name(key), description, value)
 
     def _get_name(self, key: str) -> str:
         return f"{PREFIX}cluster_{key}" if key in self._local_names else PREFIX + key
@@ -92,9 +136,11 @@ class Metrics(Collector):
         self._local_names.add(name)
         return Counter(PREFIX + name, description, labels, registry=self.registry)
 
-    def _add_histogram(self, name: str, description: str, buckets: tuple[float, ...]) -> Histogram:
+    def _add_histogram(
+        self, name: str, description: str, buckets: tuple[float, ...]
+    ) -> PeakHistogram:
         self._local_names.add(name)
-        return Histogram(PREFIX + name, description, registry=self.registry, buckets=buckets)
+        return PeakHistogram(PREFIX + name, description, registry=self.registry, buckets=buckets)
 
 
 class RequestMetrics:
@@ -108,7 +154,9 @@ class RequestMetrics:
 
     def record_start(self, request: SessionRequest) -> None:
         self._is_new_session = True
-        self._metrics.prompt_tokens.inc(len(get_prompt_ids(request)))
+        prompt_length = len(get_prompt_ids(request))
+        self._metrics.prompt_tokens.inc(prompt_length)
+        self._metrics.prompt_lengths.observe(prompt_length)
 
     def record_tokens(self, token_count: int) -> None:
         now, tokens = time.monotonic(), self._metrics.tokens
@@ -128,3 +176,26 @@ class RequestMetrics:
             self._metrics.request_success.labels(finish_reason).inc()
             if self._is_new_session:
                 self._metrics.request_latency.observe(self._last_token_time - self._start_time)
+
+
+def _collect_redundancy(status: ClusterStatus) -> Iterator[Metric]:
+    yield CounterMetricFamily(PREFIX + "evictions", "Evicted workers.", status.eviction_count)
+    yield GaugeMetricFamily(PREFIX + "epoch", "The committed membership epoch.", status.epoch)
+    roles = _create_gauge("degraded", "1 if the role lacks redundancy.", "role")
+    for role in ("worker", "coordinator", "log"):
+        roles.add_metric([role], role in status.degraded_roles)
+    states = _create_gauge("worker_state", "1 for the worker's current state.", "worker", "state")
+    lags = _create_gauge("replication_lag_tokens", "Tokens whose KV the worker lacks.", "worker")
+    for worker in status.workers:
+        lags.add_metric([worker.name], worker.lag_tokens)
+        states.add_metric([worker.name, worker.state], 1)
+    copies = _create_gauge("healthy_copies", "Healthy workers of the shard.", "group", "layers")
+    healthy_names = {worker.name for worker in status.workers if worker.state == "healthy"}
+    for shard in status.shards:
+        labels = [str(shard.group), f"{shard.layers[0]}-{shard.layers[1] - 1}"]
+        copies.add_metric(labels, len(healthy_names.intersection(shard.workers)))
+    yield from (roles, states, lags, copies)
+
+
+def _create_gauge(name: str, description: str, *labels: str) -> GaugeMetricFamily:
+    return GaugeMetricFamily(PREFIX + name, description, labels=labels)

@@ -15,6 +15,7 @@ from starlette.datastructures import Headers
 from starlette.requests import ClientDisconnect, Request
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
+from splitserve.gateway.dashboard_routes import STATIC_FILES
 from splitserve.gateway.errors import ApiError
 from splitserve.rpc.address import is_loopback
 
@@ -33,7 +34,7 @@ class AccessMiddleware:
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         app = self._app
-        if scope["path"] != "/health":
+        if scope["path"] != "/health" and scope["path"] not in STATIC_FILES:
             request = Request(scope)
             try:
                 request.state.tenant = self._authenticate_request(scope["path"], request.headers)

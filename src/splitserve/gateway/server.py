@@ -16,10 +16,11 @@ from starlette.exceptions import HTTPException
 from splitserve.errors import UserError
 from splitserve.gateway.cluster_routes import ClusterRoutes
 from splitserve.gateway.coordinators import CoordinatorPool
+from splitserve.gateway.dashboard_routes import DashboardRoutes
 from splitserve.gateway.errors import ApiError
 from splitserve.gateway.event_stream import HttpProtocol, TokenWriter
-from splitserve.gateway.metrics import Metrics
 from splitserve.gateway.middleware import AccessMiddleware, RequestScopeMiddleware
+from splitserve.gateway.monitor import Monitor
 from splitserve.gateway.response_routes import ResponseRoutes
 from splitserve.gateway.session_routes import SessionRoutes
 from splitserve.gateway.sessions import SessionClient
@@ -78,8 +79,9 @@ class Gateway:
     def __init__(self, settings: GatewaySettings, tokenizer: Tokenizer) -> None:
         self._settings = settings
         self._pool = CoordinatorPool(tokenizer.fingerprint)
+        self._monitor = Monitor(self._pool)
         config = uvicorn.Config(
-            _create_app(settings, self._pool, tokenizer),
+            _create_app(settings, self._pool, self._monitor, tokenizer),
             http=HttpProtocol,
             ws="none",
             lifespan="off",
@@ -112,6 +114,7 @@ class Gateway:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._pool.run(settings.coordinators, settings.credentials))
+                tasks.create_task(self._monitor.run())
                 tasks.create_task(self._server.serve([self._socket]))
         finally:
             for listener in self._server.servers if self._server.started else []:
@@ -133,7 +136,9 @@ def _create_listener(host: str, port: int) -> socket.socket:
     return listener
 
 
-def _create_app(settings: GatewaySettings, pool: CoordinatorPool, tokenizer: Tokenizer) -> FastAPI:
+def _create_app(
+    settings: GatewaySettings, pool: CoordinatorPool, monitor: Monitor, tokenizer: Tokenizer
+) -> FastAPI:
     app = FastAPI(
         openapi_url=None,
         exception_handlers={
@@ -143,12 +148,13 @@ def _create_app(settings: GatewaySettings, pool: CoordinatorPool, tokenizer: Tok
         },
     )
     app.state.token_writer = TokenWriter()
-    metrics = Metrics(pool)
+    metrics = monitor.metrics
     sessions = SessionClient(pool, tokenizer, metrics)
     SessionRoutes(pool, tokenizer, sessions).add_routes(app.router)
     ResponseRoutes(pool, tokenizer, sessions).add_routes(app.router)
     TokenizerRoutes(pool, tokenizer).add_routes(app.router)
     ClusterRoutes(pool, tokenizer, metrics).add_routes(app.router)
+    DashboardRoutes(monitor).add_routes(app.router)
     # The middleware added last runs first.
     app.add_middleware(RequestScopeMiddleware, settings.max_body_size)
     app.add_middleware(AccessMiddleware, settings.api_keys, settings.admin_key)

@@ -1,0 +1,119 @@
+// The chat box. It marks stalls and worker failures at their positions in the answer.
+
+import { fetchJson, streamChat } from "./api.js";
+import { createElement, formatInteger, getElement, setChildren } from "./dom.js";
+
+const MIN_STALL_MS = 100;
+const STALL_FACTOR = 3; // Relative to the mean gap, so that a slow model has no stall per token.
+const SCROLL_MARGIN_PX = 40;
+
+const history = [];
+let abortController = null; // Set while an answer is streaming.
+let unreachableNames = [];
+
+export function initializeChat() {
+  getElement("chat-form").addEventListener("submit", (event) => {
+    event.preventDefault();
+    if (!abortController) sendMessage();
+  });
+  getElement("prompt").addEventListener("keydown", (event) => {
+    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+    event.preventDefault();
+    getElement("chat-form").requestSubmit();
+  });
+  getElement("stop").addEventListener("click", () => abortController.abort());
+  getElement("clear").addEventListener("click", clearChat);
+}
+
+export function clearChat() {
+  history.length = 0;
+  setChildren("messages");
+  setChildren("chat-status");
+}
+
+export function markFailures(workers) {
+  const previousNames = unreachableNames;
+  unreachableNames = workers.filter((worker) => !worker.is_reachable).map((worker) => worker.name);
+  for (const name of unreachableNames) {
+    if (abortController && !previousNames.includes(name)) markAnswer(`${name} unreachable`);
+  }
+}
+
+/** The label is an attribute, so that it is not part of the answer's text. */
+function markAnswer(label) {
+  const answer = getElement("messages").lastChild;
+  appendContent(answer, createElement("mark", { "data-label": label }));
+}
+
+async function sendMessage() {
+  const question = { role: "user", content: getElement("prompt").value };
+  const answer = createElement("p", { class: "assistant" });
+  getElement("prompt").value = "";
+  getElement("messages").append(createElement("p", { class: "user" }, question.content), answer);
+  answer.scrollIntoView({ block: "nearest" });
+  setAbortController(new AbortController());
+  try {
+    await streamAnswer([...history, question], answer, abortController.signal);
+  } catch (error) {
+    appendContent(getElement("messages"), createElement("p", { role: "alert" }, error.message));
+    setChildren("chat-status", "failed");
+  }
+  setAbortController(null);
+  const content = answer.textContent;
+  if (content) history.push(question, { role: "assistant", content });
+}
+
+async function streamAnswer(messages, answer, signal) {
+  const fields = { messages, max_tokens: getElement("max-tokens").valueAsNumber };
+  const showRetry = (error) => setChildren("chat-status", `retrying: ${error.message}`);
+  const measureStall = createStallDetector();
+  let last = { id: null, position: 0 };
+  setChildren("chat-status", "waiting");
+  for await (const chunk of streamChat(fields, signal, showRetry)) {
+    const stallMs = chunk.position > last.position ? measureStall() : 0;
+    if (stallMs) markAnswer(`${formatInteger(stallMs)} ms`);
+    appendContent(answer, chunk.choices[0].delta.content ?? "");
+    setChildren("chat-status", `${formatInteger(chunk.position)} tokens, ${describeChunk(chunk)}`);
+    last = chunk;
+  }
+  if (!signal.aborted) return;
+  setChildren("chat-status", `${formatInteger(last.position)} tokens, stopped`);
+  if (last.id) await fetchJson(`v1/sessions/${last.id}/cancel`, "POST");
+}
+
+function describeChunk({ choices, status, reason }) {
+  if (choices[0].finish_reason) return `finished (${choices[0].finish_reason})`;
+  return status === "paused" ? `paused: ${reason}` : "streaming";
+}
+
+/** Returns a function to call per token, which returns the gap in ms if it is a stall, or 0. */
+function createStallDetector() {
+  let lastTime = null;
+  let gapCount = 0;
+  let gapSumMs = 0;
+  return () => {
+    const previousTime = lastTime;
+    lastTime = performance.now();
+    if (previousTime === null) return 0;
+    const gapMs = lastTime - previousTime;
+    const meanGapMs = gapCount ? gapSumMs / gapCount : gapMs;
+    const thresholdMs = Math.max(MIN_STALL_MS, STALL_FACTOR * meanGapMs);
+    gapCount += 1;
+    gapSumMs += Math.min(gapMs, thresholdMs);
+    return gapMs > thresholdMs ? gapMs : 0;
+  };
+}
+
+/** Keeps the end of the conversation in view, unless the user has scrolled up. */
+function appendContent(parent, content) {
+  const list = getElement("messages");
+  const isAtEnd = list.scrollHeight - list.scrollTop - list.clientHeight < SCROLL_MARGIN_PX;
+  parent.append(content);
+  if (isAtEnd) list.scrollTop = list.scrollHeight;
+}
+
+function setAbortController(controller) {
+  abortController = controller;
+  getElement("send").disabled = getElement("clear").disabled = controller !== null;
+  getElement("stop").disabled = controller === null;
+}

@@ -1,0 +1,90 @@
+"""Estimates when redundancy will be back, or says what an operator must do first."""
+
+import math
+from collections import deque
+from collections.abc import Iterator, Mapping
+
+import msgspec
+
+from splitserve.rpc.session_messages import ClusterStatus, WorkerStatus
+
+RATE_WINDOW_S = 10.0
+MIN_RATE_WINDOW_S = 1.0
+
+_ROLE_CONDITIONS = {
+    "coordinator": "every coordinator is running and reachable",
+    "log": "every log node is running and reachable",
+}
+
+
+class Restoration(msgspec.Struct):
+    progress: float  # From 0 to 1, relative to the largest lag that this gateway has seen.
+    remaining_s: float | None  # None unless the lag is falling.
+
+
+class LagHistory:
+    """The lag of one restoring worker. Its rate is net of the KV that sessions keep adding."""
+
+    def __init__(self) -> None:
+        self._peak_lag_tokens = 0
+        self._samples: deque[tuple[float, int]] = deque()
+
+    def add_sample(self, now: float, lag_tokens: int) -> None:
+        if lag_tokens > self._peak_lag_tokens:
+            # The lag is 0 until the worker's first report, which must not count towards the rate.
+            self._peak_lag_tokens = lag_tokens
+            self._samples.clear()
+        self._samples.append((now, lag_tokens))
+        while now - self._samples[0][0] > RATE_WINDOW_S:
+            self._samples.popleft()
+
+    def estimate_restoration(self) -> Restoration:
+        (start_time, start_lag), (end_time, lag) = self._samples[0], self._samples[-1]
+        progress = 1 - lag / self._peak_lag_tokens if self._peak_lag_tokens else 0.0
+        if lag >= start_lag or end_time - start_time < MIN_RATE_WINDOW_S:
+            return Restoration(progress, None)
+        return Restoration(progress, lag * (end_time - start_time) / (start_lag - lag))
+
+
+def describe_recovery(status: ClusterStatus, restorations: Mapping[str, Restoration]) -> str | None:
+    """Return None if the cluster is healthy, or if `status.reason` is all that is known."""
+    conditions = list(_list_conditions(status, restorations))
+    if status.state == "healthy" or not conditions:
+        return None
+    return "redundancy returns when " + "; and when ".join(conditions)
+
+
+def _list_conditions(
+    status: ClusterStatus, restorations: Mapping[str, Restoration]
+) -> Iterator[str]:
+    holders = {name for shard in status.shards for name in shard.workers}
+    workers = [worker for worker in status.workers if worker.name in holders]
+    if names := [worker.name for worker in workers if worker.state in ("down", "refused")]:
+        spare_count = sum(worker.state == "spare" for worker in status.workers)
+        yield _describe_replacement(names, spare_count)
+    for worker in workers:
+        match worker.state:
+            case "suspect":
+                yield f"{worker.name} answers in time again"
+            case "drained":
+                yield f"{worker.name} or another worker is added"
+            case "loading":
+                yield f"{worker.name} has loaded its weights and its KV"
+            case "restoring":
+                yield _describe_restoration(worker, restorations[worker.name])
+    yield from (text for role, text in _ROLE_CONDITIONS.items() if role in status.degraded_roles)
+
+
+def _describe_replacement(names: list[str], spare_count: int) -> str:
+    condition = f"{', '.join(names)} {'is' if len(names) == 1 else 'are'} back or replaced"
+    if spare_count >= len(names):
+        return f"{condition} (a spare takes over after the eviction timeout)"
+    return f"{condition} ({'there are too few spares' if spare_count else 'there is no spare'})"
+
+
+def _describe_restoration(worker: WorkerStatus, restoration: Restoration) -> str:
+    condition = f"{worker.name} has restored its KV"
+    if restoration.remaining_s is None:
+        return f"{condition} (no estimate yet)"
+    remaining_s = math.ceil(restoration.remaining_s)
+    return f"{condition}, in about {remaining_s} s ({restoration.progress:.0%} done)"

@@ -1,0 +1,75 @@
+"""The dashboard against fake coordinators. tests/system/test_dashboard.py has a real failure."""
+
+from urllib.parse import urlsplit
+
+from playwright.async_api import expect
+
+from splitserve.gateway.dashboard_routes import STATIC_FILES
+from tests.browser import open_page, requires_browser, submit_text
+from tests.gateway.harness import read_error, wait_until
+
+MARKUP = "<img src=x><b>é€</b>&amp;"
+
+
+async def test_only_the_static_files_need_no_key(harness):
+    url = harness.start_gateway(api_keys=["alpha"])
+    assert {"/", "/dashboard/main.js"} <= STATIC_FILES.keys()
+    for path in STATIC_FILES:
+        response = await harness.send_request("GET", path, url)
+        assert response.status == 200 and await response.read()
+        policy = response.headers["Content-Security-Policy"]
+        assert policy.startswith("default-src 'none'") and "unsafe" not in policy
+    for path in ("/activity", "/dashboard/", "/dashboard/..%2Fstatus"):
+        response = await harness.send_request("GET", path, url)
+        assert await read_error(response) == (401, "invalid_api_key")
+
+
+@requires_browser
+async def test_page_asks_for_the_key_and_shows_markup_as_text(harness):
+    harness.log.scripted_ids = [*MARKUP.encode(), *harness.tokenizer.eos_token_ids]
+    async with open_page(harness.start_gateway(api_keys=["alpha"])) as page:
+        await submit_text(page, "#key", "beta")
+        await expect(page.locator("#key-error")).to_be_visible()
+        assert "worker-0" not in await page.content()
+        await submit_text(page, "#key", "alpha")
+        await submit_text(page, "#prompt", MARKUP)
+        status = harness.active.status
+        status.workers[0].state = "down"
+        status.reason = status.workers[0].detail = MARKUP
+        for selector in (".user", ".assistant", "#reason", ".worker.down", "#events"):
+            await expect(page.locator(selector)).to_contain_text(MARKUP)
+        assert await page.locator("main img, b").count() == 0
+
+
+@requires_browser
+async def test_chat_resumes_inside_a_character_after_a_gateway_restart(harness):
+    harness.log.scripted_ids = [*"ab€cd".encode(), *harness.tokenizer.eos_token_ids]
+    harness.log.position_limit = 3
+    async with open_page(harness.url) as page:
+        await submit_text(page, "#prompt", "Hello")
+        await expect(page.locator("#chat-status")).to_contain_text("3 tokens")
+        await harness.stop_gateway(harness.url)
+        await expect(page.locator("#chat-status")).to_contain_text("retrying")
+        await expect(page.locator("#state")).to_have_text("disconnected")
+        harness.continue_generation()
+        harness.start_gateway(port=urlsplit(harness.url).port)
+        await expect(page.locator("#chat-status")).to_contain_text("finished")
+        await expect(page.locator("#state")).to_have_text("healthy")
+        assert await page.text_content(".assistant") == "ab€cd"
+    assert len(harness.log.sessions) == 1
+
+
+@requires_browser
+async def test_chat_shows_an_error_and_a_pause_and_cancels_on_stop(harness):
+    harness.active.pause_reason = "shard 0 has no live copy"
+    async with open_page(harness.url) as page:
+        await page.fill("#max-tokens", "1000000")
+        await submit_text(page, "#prompt", "Hello")
+        await expect(page.locator("#messages [role=alert]")).to_contain_text("context")
+        await page.fill("#max-tokens", "10")
+        await submit_text(page, "#prompt", "Hello")
+        await expect(page.locator("#chat-status")).to_contain_text("paused: shard 0 has no")
+        await page.click("#stop")
+        [session] = harness.log.sessions.values()
+        await wait_until(lambda: session.finish_reason == "cancelled")
+        await expect(page.locator("#send")).to_be_enabled()

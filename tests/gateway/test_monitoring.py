@@ -1,0 +1,155 @@
+"""Events, recovery estimates, cluster metrics and `status --watch`."""
+
+import asyncio
+import logging
+import re
+import signal
+from pathlib import Path
+
+import pytest
+
+from splitserve.gateway import monitor
+from splitserve.gateway.recovery import LagHistory, Restoration, describe_recovery
+from tests.gateway.harness import TIMEOUT_S, fetch_metrics, wait_until
+from tests.gateway.test_client import run_command, start_command
+
+ALERT_RULES_FILE = Path(__file__).parents[2] / "deploy" / "alerts.yml"
+
+
+def fail_worker(status, index):
+    worker = status.workers[index]
+    worker.state, worker.detail = "down", "connection refused"
+    status.state, status.reason = "degraded", f"{worker.name} is down"
+    status.degraded_roles = ("worker",)
+
+
+async def wait_for_activity(harness, predicate):
+    async with asyncio.timeout(TIMEOUT_S):
+        while not predicate(activity := await harness.fetch_json("/activity")):
+            await asyncio.sleep(0.02)
+    return activity
+
+
+async def wait_for_event(harness, text):
+    return await wait_for_activity(harness, lambda activity: text in str(activity["events"]))
+
+
+@pytest.mark.parametrize(
+    ("lags_by_time", "expected"),
+    [
+        ({0: 0}, Restoration(0, None)),
+        ({0: 1000, 0.1: 500}, Restoration(0.5, None)),
+        ({0: 0, 1: 1000, 3: 750}, Restoration(0.25, 6)),
+        ({0: 1000, 2: 2000}, Restoration(0, None)),
+        ({0: 1000, 15: 500, 20: 500}, Restoration(0.5, None)),
+    ],
+)
+def test_restoration_has_an_estimate_only_while_the_lag_falls(lags_by_time, expected):
+    history = LagHistory()
+    for now, lag_tokens in lags_by_time.items():
+        history.add_sample(now, lag_tokens)
+    assert history.estimate_restoration() == expected
+
+
+async def test_recovery_lists_every_condition(harness):
+    status = harness.standby.status
+    assert describe_recovery(status, {}) is None
+    fail_worker(status, 0)
+    fail_worker(status, 2)
+    status.workers[1].state, status.degraded_roles = "restoring", ("worker", "log")
+    assert describe_recovery(status, {"worker-1": Restoration(0.25, 5.5)}) == (
+        "redundancy returns when worker-0 is back or replaced (there is no spare); "
+        "and when worker-1 has restored its KV, in about 6 s (25% done); "
+        "and when every log node is running and reachable"
+    )
+
+
+async def test_events_and_log_name_the_failure_the_response_and_the_recovery(harness, caplog):
+    caplog.set_level(logging.INFO)
+    await wait_for_event(harness, "the cluster is healthy")
+    status = harness.active.status
+    fail_worker(status, 0)
+    message = (
+        "worker-0 (group 0, layers 0-5) is down: connection refused; "
+        "its sessions continue on worker-1"
+    )
+    activity = await wait_for_event(harness, message)
+    assert "a spare takes over" in activity["recovery"]
+    await wait_until(lambda: {message, activity["recovery"]} <= set(caplog.messages))
+    status.eviction_count += 1
+    await wait_for_event(harness, "a worker was evicted")
+    fail_worker(status, 1)
+    await wait_for_event(harness, "no other live copy")
+    harness.fail_over()
+    activity = await wait_for_event(harness, "coordinator-1 is the active coordinator")
+    assert "every coordinator is running" in activity["recovery"]
+
+
+async def test_takeover_reports_no_worker_that_has_yet_to_connect(harness, monkeypatch):
+    monkeypatch.setattr(monitor, "TAKEOVER_TIMEOUT_S", TIMEOUT_S)
+    await wait_for_event(harness, "the cluster is healthy")
+    fail_worker(harness.standby.status, 0)
+    harness.fail_over()
+    await wait_for_event(harness, "coordinator-1 is the active coordinator")
+    harness.standby.status = harness.active.status
+    activity = await wait_for_activity(
+        harness, lambda activity: "degraded" in activity["events"][-1]["message"]
+    )
+    assert "worker-0" not in str(activity["events"])
+
+
+async def test_samples_have_the_rate_and_the_stall(harness):
+    stream = await harness.open_stream_at(5)
+    await asyncio.sleep(0.3)
+    harness.continue_generation()
+    await stream.read_to_end()
+    await wait_for_activity(
+        harness,
+        lambda activity: any(
+            sample["tokens_per_s"] > 0 and sample["longest_stall_s"] >= 0.3
+            for sample in activity["samples"]
+        ),
+    )
+    await wait_for_activity(
+        harness, lambda activity: not activity["samples"][-1]["longest_stall_s"]
+    )
+
+
+async def test_metrics_describe_redundancy_and_cover_the_alert_rules(harness):
+    status = harness.active.status
+    fail_worker(status, 0)
+    status.workers[0].lag_tokens = 40
+    status.counters |= {"log_commits": 4, "log_commit_us": 10_000, "disputed_tokens": 0}
+    status.gauges["num_requests_waiting"] = 0
+    await harness.wait_for_status(lambda status: status["reason"] == "worker-0 is down")
+    text = await (await harness.send_request("GET", "/metrics")).text()
+    assert set(text.splitlines()) >= {
+        'splitserve:degraded{role="worker"} 1.0',
+        'splitserve:degraded{role="log"} 0.0',
+        'splitserve:worker_state{state="down",worker="worker-0"} 1.0',
+        'splitserve:replication_lag_tokens{worker="worker-0"} 40.0',
+        'splitserve:healthy_copies{group="0",layers="0-5"} 1.0',
+        "splitserve:evictions_total 1.0",
+        "splitserve:log_commit_seconds_sum 0.01",
+    }
+    rule_names = set(re.findall(r"splitserve:(\w+)", ALERT_RULES_FILE.read_text()))
+    assert rule_names <= (await fetch_metrics(harness)).keys()
+
+
+async def test_watch_prints_each_event_once_and_outlives_its_gateway(harness):
+    output = b""
+
+    async def read_until(text):
+        nonlocal output
+        output += await asyncio.wait_for(process.stdout.readuntil(text), TIMEOUT_S)
+
+    async with start_command("status", "--watch", "--url", harness.url) as process:
+        await read_until(b"the cluster is healthy")
+        fail_worker(harness.active.status, 0)
+        await read_until(b"redundancy returns when worker-0 is back")
+        assert re.search("Recovery +redundancy", await run_command("status", "--url", harness.url))
+        await harness.stop_gateway(harness.url)
+        await read_until(b"retrying")
+        process.send_signal(signal.SIGINT)
+        assert await process.wait() == 0
+    assert output.count(b"its sessions continue on worker-1") == 1
