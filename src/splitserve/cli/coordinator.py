@@ -16,7 +16,7 @@ from splitserve.cli.options import (
     run_node,
 )
 from splitserve.coordinator.replication import Replication
-from splitserve.coordinator.settings import DEFAULT_CONTEXT_LENGTH
+from splitserve.coordinator.settings import DEFAULT_CONTEXT_LENGTH, Settings, Topology
 from splitserve.errors import UserError
 
 REPLICATION_OPTION = typer.Option(help="How a shard's copies are kept ready to take over.")
@@ -24,6 +24,37 @@ FixedDeadlineOption = Annotated[
     float | None,
     typer.Option(min=0, metavar="MS", help="How late a worker may answer. Default: 0, adaptive."),
 ]
+ShardsOption = Annotated[
+    int | None, typer.Option(min=1, help="Default: as many as the workers allow.")
+]
+ReplicasOption = Annotated[int, typer.Option(min=0, help="Extra copies of each shard.")]
+GroupsOption = Annotated[int, typer.Option(min=1, help="Independent sets of shards.")]
+TensorSplitOption = Annotated[
+    str, typer.Option(metavar="N,...", help="Shares of the layers. Default: by memory.")
+]
+ContextSizeOption = Annotated[
+    int | None,
+    typer.Option(min=2, help=f"Tokens per session. Default: up to {DEFAULT_CONTEXT_LENGTH}."),
+]
+MaxRunningOption = Annotated[int, typer.Option(min=1, help="Running sessions per group.")]
+
+
+def build_topology(
+    worker_count: int,
+    max_context_length: int,
+    shards: int | None,
+    replicas: int,
+    groups: int,
+    tensor_split: str,
+    ctx_size: int | None,
+) -> Topology:
+    try:
+        shares = tuple(map(float, parse_list(tensor_split)))
+    except ValueError:
+        raise UserError(f"--tensor-split {tensor_split!r} must be a list of numbers") from None
+    shard_count = shards or max(worker_count // ((replicas + 1) * groups), 1)
+    context_length = ctx_size or min(max_context_length, DEFAULT_CONTEXT_LENGTH)
+    return Topology(shard_count, replicas + 1, groups, context_length, shares or None)
 
 
 def run_coordinator(
@@ -42,18 +73,11 @@ def run_coordinator(
     host: HostOption = "127.0.0.1",
     port: PortOption = 7400,
     credentials: CredentialsOption = None,
-    shards: Annotated[
-        int | None, typer.Option(min=1, help="Default: as many as the workers allow.")
-    ] = None,
-    replicas: Annotated[int, typer.Option(min=0, help="Extra copies of each shard.")] = 1,
-    groups: Annotated[int, typer.Option(min=1, help="Independent sets of shards.")] = 1,
-    tensor_split: Annotated[
-        str, typer.Option(metavar="N,...", help="Shares of the layers. Default: by memory.")
-    ] = "",
-    ctx_size: Annotated[
-        int | None,
-        typer.Option(min=2, help=f"Tokens per session. Default: up to {DEFAULT_CONTEXT_LENGTH}."),
-    ] = None,
+    shards: ShardsOption = None,
+    replicas: ReplicasOption = 1,
+    groups: GroupsOption = 1,
+    tensor_split: TensorSplitOption = "",
+    ctx_size: ContextSizeOption = None,
     cluster_name: Annotated[str, typer.Option(help="The prefix of the log's keys.")] = "default",
     retention: Annotated[
         float, typer.Option(min=1, metavar="S", help="How long sessions are kept.")
@@ -67,7 +91,7 @@ def run_coordinator(
     pipeline_depth: Annotated[
         int | None, typer.Option(min=1, help="Steps in flight per route. Default: adaptive.")
     ] = None,
-    max_running: Annotated[int, typer.Option(min=1, help="Running sessions per group.")] = 256,
+    max_running: MaxRunningOption = Settings.max_running,
     max_queued: Annotated[int, typer.Option(min=1, help="Waiting sessions per API key.")] = 256,
     replication: Annotated[Replication, REPLICATION_OPTION] = Replication.STREAM,
     fixed_deadline: FixedDeadlineOption = None,
@@ -75,18 +99,12 @@ def run_coordinator(
     """Run a coordinator. One is active, and the others stand by."""
     from splitserve.coordinator.config import CoordinatorConfig, parse_worker_addresses
     from splitserve.coordinator.server import CoordinatorServer
-    from splitserve.coordinator.settings import Settings, Topology
     from splitserve.model.loader import load_model
     from splitserve.model.tokenizer import load_tokenizer
 
     addresses = parse_worker_addresses(parse_list(rpc))
-    try:
-        shares = tuple(map(float, parse_list(tensor_split)))
-    except ValueError:
-        raise UserError(f"--tensor-split {tensor_split!r} must be a list of numbers") from None
     loaded_model = load_model(model)
-    shard_count = shards or max(len(addresses) // ((replicas + 1) * groups), 1)
-    context_length = ctx_size or min(loaded_model.config.context_length, DEFAULT_CONTEXT_LENGTH)
+    max_context_length = loaded_model.config.context_length
     group_command = [sys.executable, "-P", "-m", "splitserve.cli.group_process"]
     if credentials:
         group_command.append(str(credentials))
@@ -100,7 +118,9 @@ def run_coordinator(
         cluster_name=cluster_name,
         retention_s=retention,
         worker_timeout_s=worker_timeout,
-        topology=Topology(shard_count, replicas + 1, groups, context_length, shares or None),
+        topology=build_topology(
+            len(addresses), max_context_length, shards, replicas, groups, tensor_split, ctx_size
+        ),
         settings=Settings(
             pipeline_depth,
             eviction_timeout,

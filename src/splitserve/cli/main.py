@@ -14,11 +14,13 @@ from splitserve.cli import (
     gateway,
     groups,
     log,
+    plan,
     reference,
     status,
     worker,
     workers,
 )
+from splitserve.cli.cluster_defaults import enable_cluster_file
 from splitserve.cli.options import configure_logging
 from splitserve.errors import UserError
 
@@ -32,6 +34,7 @@ app.command("worker")(worker.run_worker)
 app.command("coordinator")(coordinator.run_coordinator)
 app.command("gateway")(gateway.run_gateway)
 app.command("log")(log.run_log)
+app.command("plan")(plan.show_plan)
 app.command("status")(status.show_status)
 app.command("chat")(chat.run_chat)
 app.command("reference")(reference.run_reference)
@@ -41,6 +44,7 @@ app.add_typer(cluster.app, name="cluster")
 app.add_typer(workers.app, name="workers")
 app.add_typer(groups.app, name="groups")
 app.add_typer(credentials.app, name="credentials")
+enable_cluster_file(app)
 app.callback()(configure_logging)
 
 

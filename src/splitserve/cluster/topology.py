@@ -85,6 +85,7 @@ def build_environment(settings: ClusterSettings) -> dict[str, str]:
         # Other users of the machine can read a command line, but not the environment.
         "SPLITSERVE_API_KEYS": ",".join(settings.api_key or []),
         "SPLITSERVE_ADMIN_KEY": settings.admin_key or "",
+        "SPLITSERVE_CONFIG": "",  # The user's cluster file describes another cluster.
         # Each of these libraries would start one thread per core in every node.
         "OMP_NUM_THREADS": "1",
         "OPENBLAS_NUM_THREADS": "1",

@@ -26,29 +26,41 @@ class CoordinatorConfig:
     group_command: list[str]  # Starts a process that runs a `GroupServer` on its standard input.
 
     def validate_against(self, model: ModelConfig) -> None:
-        topology = self.topology
-        if len(self.worker_addresses) < topology.slot_count:
-            raise UserError(
-                f"--rpc lists {len(self.worker_addresses)} workers, but --shards "
-                f"{topology.shard_count}, --replicas {topology.copy_count - 1} and --groups "
-                f"{topology.group_count} need {topology.slot_count}"
-            )
-        if topology.shard_count > model.layer_count:
-            raise UserError(
-                f"--shards is {topology.shard_count}, but the model has {model.layer_count} layers"
-            )
-        if topology.context_length > model.context_length:
-            raise UserError(
-                f"--ctx-size is {topology.context_length}, "
-                f"but the model's context length is {model.context_length}"
-            )
-        if self.settings.replication == Replication.VERIFY and topology.copy_count == 1:
-            raise UserError("--replication verify needs --replicas 1 or more")
-        split = topology.tensor_split
-        if split and (len(split) != topology.shard_count or not all(x > 0 for x in split)):
-            raise UserError(f"--tensor-split must be {topology.shard_count} positive numbers")
+        worker_count = len(self.worker_addresses)
+        validate_topology(
+            self.topology, self.settings.replication, model, worker_count, "--rpc lists"
+        )
         for address in self.worker_addresses.values():
             require_credentials(parse_address(address)[0], self.credentials)
+
+
+def validate_topology(
+    topology: Topology,
+    replication: Replication,
+    model: ModelConfig,
+    worker_count: int,
+    count_source: str,
+) -> None:
+    if worker_count < topology.slot_count:
+        raise UserError(
+            f"{count_source} {worker_count} workers, but --shards "
+            f"{topology.shard_count}, --replicas {topology.copy_count - 1} and --groups "
+            f"{topology.group_count} need {topology.slot_count}"
+        )
+    if topology.shard_count > model.layer_count:
+        raise UserError(
+            f"--shards is {topology.shard_count}, but the model has {model.layer_count} layers"
+        )
+    if topology.context_length > model.context_length:
+        raise UserError(
+            f"--ctx-size is {topology.context_length}, "
+            f"but the model's context length is {model.context_length}"
+        )
+    if replication == Replication.VERIFY and topology.copy_count == 1:
+        raise UserError("--replication verify needs --replicas 1 or more")
+    split = topology.tensor_split
+    if split and (len(split) != topology.shard_count or not all(x > 0 for x in split)):
+        raise UserError(f"--tensor-split must be {topology.shard_count} positive numbers")
 
 
 def parse_worker_addresses(items: list[str]) -> dict[str, str]:

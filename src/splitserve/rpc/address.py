@@ -1,6 +1,8 @@
 """Network addresses in the form HOST:PORT."""
 
+import errno
 import ipaddress
+import os
 import re
 
 from splitserve.errors import UserError
@@ -24,6 +26,16 @@ def parse_address(text: str) -> tuple[str, int]:
 
 def format_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def create_listen_error(host: str, port: int, error: OSError) -> UserError:
+    advice = {
+        errno.EADDRINUSE: f"; stop its owner (`ss -ltnp sport = :{port}`) or choose another port",
+        errno.EADDRNOTAVAIL: "; --host must be an address of this machine, or 0.0.0.0",
+        errno.EACCES: "; choose a port above 1023",
+    }.get(error.errno or 0, "")
+    reason = os.strerror(error.errno) if error.errno and advice else error
+    return UserError(f"cannot listen on {format_address(host, port)}: {reason}{advice}")
 
 
 def parse_ip_address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:

@@ -9,8 +9,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any, NoReturn
 
-from splitserve.errors import UserError
-from splitserve.rpc.address import format_address, parse_address
+from splitserve.rpc.address import create_listen_error, parse_address
 from splitserve.rpc.connection import Connection, Handler
 from splitserve.rpc.tls import Credentials, require_credentials
 
@@ -46,9 +45,7 @@ class Endpoint:
                 ssl_handshake_timeout=CONNECT_TIMEOUT_S if context else None,
             )
         except OSError as error:
-            raise UserError(
-                f"cannot listen on {format_address(host, port)}: {describe_os_error(error)}"
-            ) from error
+            raise create_listen_error(host, port, error) from error
 
     async def connect(self, address: str, handler: Handler) -> Connection:
         """Connect within `CONNECT_TIMEOUT_S`, or raise `OSError`."""

@@ -14,7 +14,7 @@ from functools import partial
 from pathlib import Path
 
 from splitserve.errors import UserError
-from splitserve.rpc.address import format_address
+from splitserve.rpc.address import create_listen_error, format_address
 from splitserve.tokenlog.etcd import format_url
 from splitserve.tokenlog.member.config import MemberConfig
 
@@ -56,8 +56,7 @@ async def wait_for_ports(config: MemberConfig) -> None:
                 break
             except OSError as error:
                 if error.errno != errno.EADDRINUSE or time.monotonic() > deadline:
-                    address = format_address(config.host, port)
-                    raise UserError(f"cannot listen on {address}: {error.strerror}") from error
+                    raise create_listen_error(config.host, port, error) from error
             await asyncio.sleep(0.05)
 
 
