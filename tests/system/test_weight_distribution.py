@@ -54,3 +54,12 @@ def test_cold_start_sends_the_model_once_and_a_warm_start_sends_nothing(
         cluster.wait_for_state("healthy")
     assert cluster.get_counter("weight_bytes_sent") == 0
     assert get_write_times(digest_cache) == hash_times
+
+
+def test_serving_survivor_sends_no_weights(cluster):
+    shard_bytes = sum(get_blob_sizes(cluster, "worker-2").values())
+    with run_load(cluster) as load:
+        sent_bytes = cluster.get_counter("weight_bytes_sent")
+        cluster.restart_worker("worker-2", "wipe-restart")  # It asks worker-0 first.
+        assert cluster.get_counter("weight_bytes_sent") - sent_bytes == shard_bytes
+        load.fail_over_from("worker-0")
