@@ -6,6 +6,7 @@ import time
 
 import numpy as np
 
+from benchmarks.roofline import compute_floor, measure_peaks
 from splitserve.model.loader import load_model
 from splitserve.model.reference import load_shard
 from splitserve.tensor.cpu import CpuDevice
@@ -18,11 +19,11 @@ def parse_case(text):
 
 
 def measure_cases(options, barrier):
-    """Return the durations of the runs of each case, in seconds."""
+    """Return the peak rates, and each case's floor and run durations in seconds."""
     generator = np.random.default_rng(0)
     model = load_model(options.model)
     table_length = max(position + length for _, length, position in options.cases) // 256 + 1
-    layers = range(options.first_layer, model.config.layer_count)
+    layers = range(options.first_layer, options.end_layer or model.config.layer_count)
     shard = model.build_shard(layers, options.contexts * table_length, include_padding=False)
     device = CpuDevice(2**40, options.threads)
     digest, layout = load_shard(device, shard), shard.kv_layout
@@ -31,7 +32,8 @@ def measure_cases(options, barrier):
         device.write_kv(block[None], kv_data.tobytes())
     tables = generator.permutation(layout.block_count).reshape(-1, table_length)
 
-    results = []
+    peaks, results = measure_peaks(options.threads, barrier), []
+    floors = [compute_floor(peaks, model.config, shard, *case) for case in options.cases]
     for sequence_count, length, position in options.cases:
         rows = np.arange(sequence_count * length)
         hidden = generator.standard_normal((len(rows), model.config.hidden_size))
@@ -54,7 +56,7 @@ def measure_cases(options, barrier):
                 step_ms = len(layers) * (0.225 + len(rows) * (0.004 + 0.002 * position / 8000))
                 time.sleep(max(0, step_ms / 1000 - durations[-1]))
         results.append(durations)
-    return results
+    return peaks, floors, results
 
 
 def main():
@@ -62,6 +64,7 @@ def main():
     parser.add_argument("cases", nargs="+", type=parse_case, metavar="SEQUENCESxROWS@POSITION")
     parser.add_argument("--model", default="synthetic:roverlake")
     parser.add_argument("--first-layer", type=int, default=0)
+    parser.add_argument("--end-layer", type=int, help="default: the layer count")
     parser.add_argument("--contexts", type=int, default=1)
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--processes", type=int, default=1)
@@ -72,10 +75,14 @@ def main():
     context = multiprocessing.get_context("spawn")
     with context.Manager() as manager, context.Pool(options.processes) as pool:
         arguments = options, manager.Barrier(options.processes)
-        results = pool.starmap(measure_cases, [arguments] * options.processes)
-    for case, *durations in zip(options.cases, *results, strict=True):
+        reports = pool.starmap(measure_cases, [arguments] * options.processes)
+    peaks, floors, results = zip(*reports, strict=True)
+    summary = "Peaks per process: {:.0f} GB/s, {:.0f} GFLOP/s, {:.0f} int8 GOP/s"
+    print(summary.format(*np.mean(peaks, axis=0) * [1e-9, 2e-9, 2e-9]))
+    for case, floor, *durations in zip(options.cases, np.mean(floors, 0), *results, strict=True):
         median, p99 = np.percentile(np.concatenate(durations), [50, 99]) * 1000
-        print("{}x{}@{}:".format(*case), f"{median:.2f} ms, p99 {p99:.2f} ms")
+        share = f"{1000 * floor / median:.0%} of the roofline"
+        print("{}x{}@{}:".format(*case), f"{median:.2f} ms, p99 {p99:.2f} ms, {share}")
 
 
 if __name__ == "__main__":

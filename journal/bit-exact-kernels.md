@@ -15,12 +15,16 @@ the vectors over narrower registers, and tile sizes differ by CPU, but neither c
 | Op | What fixes the bits |
 |---|---|
 | Matmul | A lane is an output. Each output is one chain of fused multiply-adds in column order. |
-| Attention | A lane is a position modulo 16 and runs its own online softmax, rescaled every 512 positions from position 0. A fixed tree merges the lanes. Block tables are expanded to 16-token groups first, so the block size has no effect. |
+| Quantized matmul | Exact integer dot products of 32 columns, scaled and added in column order. |
+| Attention | A lane is a position modulo 16. The online softmax checks for a rescale at fixed positions. A fixed tree merges the lanes. Block tables are expanded to 16-token groups first, so the block size has no effect. |
 | RoPE | Frequencies come from `decimal`. Sines and cosines are a float64 Taylor series. |
 | Sampling | Probabilities are 30-bit integers, so sums are exact. Top-k and top-p are logit thresholds found by bisection, and keep ties. One SplitMix64 value, keyed by seed and position, indexes the cumulative weights, so no logarithm is needed. |
 
 Fused multiply-add is used on every target. An x86 CPU without it gets the same bits from the C
 library, slowly. The tests compare generic, AVX2 and AVX-512 code on one host. ARM is untested.
+
+[attention.md](attention.md) and [quantized-matmul.md](quantized-matmul.md) describe the present
+kernels. The rest of this page is about the first attention kernel, which made three passes.
 
 ## Roofline
 
@@ -92,8 +96,3 @@ narrower slices were kept for that reason, although their gain did not show thro
 The cubic has a relative error of 7.5e-5, against 1.1e-7 for the quintic and 4.9e-4 for the float16
 values that it weights. The attention test's tolerance was widened to that bound. The tolerance of
 the comparison with Hugging Face transformers is unchanged. SwiGLU and sampling use the quintic.
-
-## Not done
-
-Attention handles one row and two query heads at a time. At head size 64 or 128 and long contexts,
-prefill would read less if several rows shared a pass over the KV. That would not change the bits.

@@ -148,6 +148,7 @@ def host_digests():
     [
         ("generic", ""),
         ("haswell", "avx2 fma f16c bmi2"),
+        ("alderlake", "avx2 fma f16c bmi2 avxvnni"),
         ("skylake-avx512", "avx2 fma f16c avx512f avx512bw avx512cd avx512dq avx512vl"),
     ],
 )

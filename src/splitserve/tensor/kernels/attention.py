@@ -6,7 +6,7 @@ import numpy as np
 
 from splitserve.tensor.kernels import attention_passes as passes
 from splitserve.tensor.kernels.attention_passes import MAX_QUERIES, SMALL_HEAD_SIZE
-from splitserve.tensor.kernels.compiler import kernel
+from splitserve.tensor.kernels.compiler import inline_kernel
 from splitserve.tensor.kernels.kv import get_group_table
 from splitserve.tensor.kernels.pointers import allocate_stack, view_float32, view_int32, view_int64
 from splitserve.tensor.kernels.tiles import LOG2_E, fill_tile, load_tile, store_tile, sum_vectors
@@ -25,7 +25,7 @@ _QUERY_BYTES = 4 * MAX_QUERIES * MAX_HEAD_SIZE
 _SUM_BYTES = (MAX_QUERIES * MAX_HEAD_SIZE + LANES) * VECTOR_BYTES
 
 
-@kernel
+@inline_kernel
 def _run_pass(
     op: Instruction, context: Context, heads: int, token_counts: int, query_count: int
 ) -> None:
@@ -61,7 +61,7 @@ def _run_pass(
             target[element] = view_float32(sums)[element * query_count + query] * inverse
 
 
-@kernel
+@inline_kernel
 def attend_rows(op: Instruction, run: Run, task: Task) -> None:
     """The queries of adjacent rows of one sequence share passes, like those of one KV head."""
     heads, token_counts = allocate_stack(VECTOR_BYTES), allocate_stack(VECTOR_BYTES)

@@ -117,6 +117,11 @@ def kernel(function: _Function) -> _Function:
     return cast(_Function, numba.njit(**options)(function))
 
 
+def inline_kernel(function: _Function) -> _Function:
+    """Like `kernel`, for a wrapper of large kernels: Numba compiles them once per call level."""
+    return cast(_Function, numba.njit(inline="always")(function))
+
+
 def hash_sources(directory: Path) -> str:
     """Return a digest of the Python files under `directory` and of the compiler's target."""
     hasher = blake3.blake3(repr((_TARGET, numba.__version__)).encode())

@@ -26,7 +26,7 @@ from splitserve.tensor.program import (
 from splitserve.tensor.sampling import RECORD_BYTES
 
 SUCCESS = -1
-_TASKS_PER_THREAD = 4  # More tasks balance uneven rows better; fewer reuse the weights better.
+_TASKS_PER_THREAD = 2  # More tasks balance uneven rows better; fewer reuse the weights better.
 
 
 @kernel

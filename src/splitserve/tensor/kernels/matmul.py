@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from splitserve.tensor.kernels import quantized
-from splitserve.tensor.kernels.compiler import HAS_WIDE_REGISTERS, kernel
+from splitserve.tensor.kernels.compiler import HAS_WIDE_REGISTERS, inline_kernel, kernel
 from splitserve.tensor.kernels.tiles import (
     add_outer_product,
     broadcast_scalars,
@@ -54,7 +54,7 @@ _multiply_two_rows = _build_strip_kernel(2)
 _multiply_one_row = _build_strip_kernel(1)
 
 
-@kernel
+@inline_kernel
 def _multiply_panels(op: Instruction, task: Task, first_panel: int, end_panel: int) -> None:
     # Rows are the inner loop, so that a strip of weights is read from memory once.
     for panel in range(first_panel, end_panel, STRIP_PANELS):
@@ -76,7 +76,7 @@ def _multiply_panels(op: Instruction, task: Task, first_panel: int, end_panel: i
                 row += 1
 
 
-@kernel
+@inline_kernel
 def multiply_matrix(op: Instruction, task: Task) -> None:
     first_panel, end_panel = 0, (op.width + LANES - 1) // LANES
     if op.part_count > 1:

@@ -47,7 +47,7 @@ _SCALE, _SUM, _HALF_SUMS = 32, 36, 40  # Offsets in a group of activations.
 _MAX_QUANT = 127.0
 _MIN_MAGNITUDE_BITS = 27 << 23  # 2 ** -100 keeps the inverse scale finite.
 _NATIVE_BITS = 512 if "avx512bw" in CPU_FEATURES else 256
-_FLOAT = ir.FloatType()
+_FLOAT, _ZERO = ir.FloatType(), I64(0)
 
 
 @intrinsic(void, int64, int64)
@@ -99,66 +99,70 @@ class _GroupDecoder:
         return [*(self._builder.bitcast(word, VECTOR) for word in words), *self._emit_factors()]
 
     def _emit_quants(self, word: int) -> Value:
-        index, extract_bits = self._emit_index, self._emit_bits
+        get_index, load_word = self._emit_index, partial(self._emit_load, I32)
         if self._type is WeightType.Q8_0:
-            return extract_bits("quants", I64(word), I64(0), 8)
+            return load_word("quants", word)
         if self._type is WeightType.Q6_K:
-            low = extract_bits("quants", index(word, 8, 0, 16), index(0, 0, 4), 4)
-            high_position = index(word, 0, 0, 8), index(0, 2, 4)
+            low = load_word("quants", word, get_index(8, 0, 16)), get_index(0, 4)
+            high_word, high_index, high_shift = word, get_index(0, 0, 8), get_index(2, 4)
         elif self._format.column_count == GROUP_COLUMNS:
-            low = extract_bits("quants", I64(word % 4), I64(word // 4 * 4), 4)
-            high_position = I64(0), I64(word)
+            low = load_word("quants", word % 4), I64(word // 4 * 4)
+            high_word, high_index, high_shift = 0, _ZERO, I64(word)
         else:
-            low = extract_bits("quants", index(word, 0, 8, 16), index(0, 4), 4)
-            high_position = I64(word), self._group
+            low = load_word("quants", word, get_index(0, 8, 16)), get_index(4)
+            high_word, high_index, high_shift = word, _ZERO, self._group
+        quants = self._emit_bits(*low, 4)
         if self._format.quant_bits == 4:
-            return low
-        high = extract_bits("high_bits", *high_position, self._format.quant_bits - 4)
-        return self._builder.or_(low, self._builder.shl(high, INT32_VECTOR(4)))
+            return quants
+        high_bits = load_word("high_bits", high_word, high_index)
+        high = self._emit_bits(high_bits, high_shift, self._format.quant_bits - 4)
+        return self._builder.or_(quants, self._builder.shl(high, INT32_VECTOR(4)))
 
     def _emit_factors(self) -> Tile:
         builder = self._builder
         scale = self._emit_float16("scale")
         if self._type is WeightType.Q6_K:
-            indices = (self._emit_index(half, 2, 4, 8) for half in range(2))
-            return [builder.fmul(scale, self._emit_int8("group_scales", i)) for i in indices]
+            index = self._emit_index(2, 4, 8)
+            return [builder.fmul(scale, self._emit_int8("group_scales", i, index)) for i in (0, 1)]
         if self._format.zero_point:
             return [scale, builder.fmul(scale, VECTOR(-float(self._format.zero_point)))]
         minimum = builder.fneg(self._emit_float16("minimum"))
         return [
-            builder.fmul(scale, self._emit_int8("group_scales", self._group)),
-            builder.fmul(minimum, self._emit_int8("group_minimums", self._group)),
+            builder.fmul(scale, self._emit_int8("group_scales", 0, self._group)),
+            builder.fmul(minimum, self._emit_int8("group_minimums", 0, self._group)),
         ]
 
-    def _emit_index(self, base: int, *steps: int) -> Value:
-        """Return `base` plus `steps[i]` for each bit `i` that is set in the group's index."""
+    def _emit_index(self, *steps: int) -> Value:
+        """Return the sum of `steps[i]` over each bit `i` that is set in the group's index."""
         builder, index = self._builder, I64(0)
         for position, step in enumerate(steps):
             bit = builder.and_(builder.lshr(self._group, I64(position)), I64(1))
             index = builder.add(index, builder.mul(bit, I64(step)))
-        return builder.add(index, I64(base))
+        return index
 
     def _get_offset(self, field: str) -> Value:
         assert self._format.packed.fields is not None
         return I64(LANES * self._format.packed.fields[field][1])
 
-    def _emit_load(self, field: str, index: Value, element_type: Value) -> Value:
+    def _emit_load(self, element_type: Value, field: str, base: int, index: Value = _ZERO) -> Value:
+        """Load vector `base + index` of `field`."""
         builder, vector_type = self._builder, ir.VectorType(element_type, LANES)
-        pointer = emit_pointer(builder, self._block, self._get_offset(field), vector_type)
-        return builder.load(builder.gep(pointer, [index]), align=1)
+        start = builder.add(self._block, builder.mul(index, I64(LANES * element_type.width // 8)))
+        pointer = emit_pointer(builder, start, self._get_offset(field), vector_type)
+        return builder.load(builder.gep(pointer, [I64(base)]), align=1)
 
     def _emit_float16(self, field: str) -> Value:
         return emit_float16_load(self._builder, self._block, self._get_offset(field))
 
-    def _emit_int8(self, field: str, index: Value) -> Value:
-        return self._builder.sitofp(self._emit_load(field, index, I8), VECTOR)
+    def _emit_int8(self, field: str, base: int, index: Value) -> Value:
+        return self._builder.sitofp(self._emit_load(I8, field, base, index), VECTOR)
 
-    def _emit_bits(self, field: str, index: Value, shift: Value, bit_count: int) -> Value:
-        """Return `bit_count` bits, from bit `shift`, of each byte of a word."""
+    def _emit_bits(self, words: Value, shift: Value, bit_count: int) -> Value:
+        """Return `bit_count` bits, from bit `shift`, of each byte of `words`."""
         builder = self._builder
         shifts = emit_broadcast(builder, builder.trunc(shift, I32))
         mask = INT32_VECTOR((2**bit_count - 1) * 0x01010101)
-        return builder.and_(builder.lshr(self._emit_load(field, index, I32), shifts), mask)
+        return builder.and_(builder.lshr(words, shifts), mask)
 
 
 @intrinsic(TILE, int64, int64, int64, int64, CONSTANT)
@@ -183,10 +187,10 @@ def _emit_shuffle(builder: Builder, left: Value, right: Value, lanes: range) -> 
 def _emit_register_dot(builder: Builder, total: Value, pairs: list[Tile], bit_count: int) -> Value:
     """`emit_dot` on int32 vectors of one x86 register each."""
     if HAS_VNNI:
-        for pair in pairs:
-            name = f"llvm.x86.avx512.vpdpbusd.{_NATIVE_BITS}"
-            total = emit_call(builder, name, total.type, total, *pair)
-        return total
+        name, chains = f"llvm.x86.avx512.vpdpbusd.{_NATIVE_BITS}", [total, total.type(0)]
+        for index, pair in enumerate(pairs):  # Two chains halve the latency.
+            chains[index // 4] = emit_call(builder, name, total.type, chains[index // 4], *pair)
+        return builder.add(*chains)
 
     names = "llvm.x86.avx2.pmadd.ub.sw", "llvm.x86.avx2.pmadd.wd"
     if _NATIVE_BITS == 512:
