@@ -95,9 +95,14 @@ class StandInGroup:
         connection.send_message(messages.ProcessReady())
 
     def handle_message(self, connection, envelope):
-        match envelope.message:
-            case messages.StartGroup():
-                connection.send_message(messages.BlocksAdopted({}))
+        if isinstance(envelope.message, messages.StartGroup):
+            connection.send_message(messages.BlocksAdopted({}))
+        else:
+            for command in envelope.message.commands:
+                self._apply_command(connection, command)
+
+    def _apply_command(self, connection, command):
+        match command:
             case messages.RenewLease():
                 connection.send_message(messages.GroupStatus(outage=None))
             case messages.StartSequence(run_id, tag, request, token_ids):
