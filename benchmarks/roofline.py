@@ -9,9 +9,8 @@ import numpy as np
 
 from splitserve.tensor import graph as ops
 from splitserve.tensor.kernels import tiles
-from splitserve.tensor.kernels.compiler import HAS_WIDE_REGISTERS, VECTOR, intrinsic
+from splitserve.tensor.kernels.compiler import HAS_WIDE_REGISTERS
 from splitserve.tensor.kernels.pointers import prefetch_line
-from splitserve.tensor.kernels.quantized_blocks import HAS_VNNI, emit_dot
 from splitserve.tensor.layout import BLOCK_FORMATS, get_packed_size
 from splitserve.tensor.memory import Region
 from splitserve.tensor.program import LANES, VECTOR_BYTES
@@ -86,7 +85,8 @@ def compute_floor(peaks, config, shard, sequence_count, length, position):
             rate = peaks.int8_products if weight.type in BLOCK_FORMATS else peaks.float_products
             duration += max(size / peaks.read_bytes, product_count / rate)
         elif isinstance(op, ops.Attention):
-            size = sequence_count * (position + length) * config.kv_head_count * config.head_size * 4
+            token_bytes = 4 * config.kv_head_count * config.head_size
+            size = sequence_count * (position + length) * token_bytes
             token_count = row_count * (position + (length + 1) / 2)
             product_count = token_count * config.head_count * config.head_size * 2
             duration += max(size / peaks.read_bytes, product_count / peaks.float_products)
