@@ -105,6 +105,7 @@ class CoordinatorServer:
             return None
         status = self._term.core.get_status()
         status.counters["weight_bytes_sent"] = self._store.sent_bytes
+        status.counters |= self._term.get_log_counters()
         if status.state == "unavailable" and any(w.state == "loading" for w in status.workers):
             status.reason = (
                 f"{status.reason}; {self._store.sent_bytes / 1e6:,.0f} MB of weights sent"

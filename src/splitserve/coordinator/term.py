@@ -84,6 +84,9 @@ class Term:
                 for process in self._groups.values():
                     process.close()
 
+    def get_log_counters(self) -> dict[str, int]:
+        return self._log.counters
+
     def describe_startup_problem(self) -> str | None:
         details = [f"{name} ({problem})" for name, problem in self._worker_problems.items()]
         return f"waiting for the worker {', '.join(details)}" if details else None

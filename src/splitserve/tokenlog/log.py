@@ -65,6 +65,7 @@ class TokenLog:
         retention_s: float,
         prefetched_chunks: dict[bytes, bytes] | None = None,
     ) -> None:
+        self.counters = {"log_commits": 0, "log_commit_us": 0}
         self._client = client
         self._keys = leadership.keys
         self._listener = listener
@@ -133,6 +134,8 @@ class TokenLog:
         self._expiring_tags = batch.expired_tags
 
         self._revision = await batch.commit(self._client)
+        self.counters["log_commits"] += 1
+        self.counters["log_commit_us"] += round((time.monotonic() - start_time) * 1e6)
         self._writer.complete_batch(batch)
         self._committed_entry_count += batch.entry_count
         self._listener.handle_commit(self._committed_entry_count)
