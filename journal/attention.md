@@ -61,6 +61,16 @@ adjacent, so their page table entries share cache lines.
 Prefill at head size 4 is bound by arithmetic and barely moved. On AVX2 it became a quarter slower,
 because the sums of a single pass do not fit in 16 registers. Decode had priority.
 
+Twelve paced workers on a saturated host gain less. There a process read 9 to 14 GB/s with one thread
+or with two. Wall time in ms, median (p99), of three alternating runs:
+
+| Rows | Emulated | Three passes, two threads | Now, two threads | Now, one thread |
+|--:|--:|---|---|---|
+| 12 | 4.2 | 4.0 (11), 5.3 (20), 5.6 (21) | 4.0 (12), 4.0 (18), 5.0 (24) | 3.8 (10), 4.2 (11), 4.5 (11) |
+| 20 | 4.8 | 5.8 (10), 8.9 (28), 9.2 (27) | 5.0 (10), 7.7 (26), 6.3 (24) | 6.2 (13), 6.8 (16), 6.4 (15) |
+
+Steps still overrun on such a host, and the second thread gains little there.
+
 Rows that share a pass must not affect each other. A test with an infinite query caught a violation:
 when another row forced a rescale, the query's unchanged reference gave `inf - inf`.
 
