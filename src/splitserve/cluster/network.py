@@ -7,6 +7,7 @@ import resource
 import socket
 import subprocess
 import sys
+import tempfile
 from collections.abc import Collection, Sequence
 
 from splitserve.cluster.acceptor import Route
@@ -30,7 +31,9 @@ class Network:
         relay_cores: Sequence[int] = (),
     ) -> None:
         self._node_count = node_count
-        self._links = LinkState(os.memfd_create("splitserve-links"), node_count)
+        # Python builds for an old glibc, such as conda's, have no `os.memfd_create`.
+        with tempfile.TemporaryFile(dir="/dev/shm") as shared_file:
+            self._links = LinkState(os.dup(shared_file.fileno()), node_count)
         self._channels: dict[subprocess.Popen[bytes], socket.socket] = {}
         for route in routes:
             route.listener.listen(_LISTEN_BACKLOG)

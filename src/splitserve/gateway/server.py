@@ -27,7 +27,7 @@ from splitserve.gateway.sessions import SessionClient
 from splitserve.gateway.tokenizer_routes import TokenizerRoutes
 from splitserve.model.request import RequestError
 from splitserve.model.tokenizer import Tokenizer
-from splitserve.rpc.address import format_address, is_loopback, parse_address
+from splitserve.rpc.address import create_listen_error, format_address, is_loopback, parse_address
 from splitserve.rpc.tls import Credentials, require_credentials
 
 logger = logging.getLogger(__name__)
@@ -130,7 +130,7 @@ def _create_listener(host: str, port: int) -> socket.socket:
     try:
         listener = socket.create_server((host, port), family=family)
     except OSError as error:
-        raise UserError(f"cannot listen on {format_address(host, port)}: {error}") from None
+        raise create_listen_error(host, port, error) from None
     # Connections inherit this. Nagle's algorithm would hold a token back for up to 40 ms.
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     return listener

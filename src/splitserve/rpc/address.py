@@ -34,7 +34,7 @@ def create_listen_error(host: str, port: int, error: OSError) -> UserError:
         errno.EADDRNOTAVAIL: "; --host must be an address of this machine, or 0.0.0.0",
         errno.EACCES: "; choose a port above 1023",
     }.get(error.errno or 0, "")
-    reason = os.strerror(error.errno) if error.errno and advice else error
+    reason = os.strerror(error.errno).lower() if error.errno and advice else error
     return UserError(f"cannot listen on {format_address(host, port)}: {reason}{advice}")
 
 
