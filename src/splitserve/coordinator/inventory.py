@@ -3,6 +3,7 @@
 These are hints: workers check every access themselves, so a wrong hint costs a retry.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
 import numpy as np
@@ -17,14 +18,15 @@ class KvInventory:
     def __init__(self, block_count: int, block_size: int) -> None:
         self.block_size = block_size
         self.generations = np.zeros(block_count, np.int64)
-        self._valid_lengths = np.zeros((0, block_count), np.int16)
+        self._applied_lengths = np.zeros((0, block_count), np.int16)
+        self._finished_segments: defaultdict[Route, list[bytes]] = defaultdict(list)
         self._held_generations = np.zeros((0, block_count), np.int64)
         self._rows: dict[int, int] = {}
 
     def reset_worker(self, worker_id: int) -> None:
         if worker_id not in self._rows:
             self._rows[worker_id] = len(self._rows)
-            self._valid_lengths = np.pad(self._valid_lengths, ((0, 1), (0, 0)))
+            self._applied_lengths = np.pad(self._valid_lengths, ((0, 1), (0, 0)))
             self._held_generations = np.pad(self._held_generations, ((0, 1), (0, 0)))
         row = self._rows[worker_id]
         self._valid_lengths[row] = self._held_generations[row] = 0
@@ -64,19 +66,27 @@ class KvInventory:
         self.get_lengths(worker_id)[states["block"]] = states["valid_length"] * is_current
         self._held_generations[self._rows[worker_id], states["block"]] = states["generation"]
 
-    def apply_step(self, route: Route, packed_segments: bytes) -> None:
-        segments = np.frombuffer(packed_segments, SEGMENT)
-        blocks = segments["block"]
-        is_current = self.generations[blocks] == segments["generation"]
-        ends = segments["position"] % self.block_size + segments["row_count"]
-        cells = np.array(self._get_rows(route))[:, None], blocks
-        self._valid_lengths[cells] = np.maximum(self._valid_lengths[cells], is_current * ends)
+    def apply_step(self, route: Route, segments: bytes) -> None:
+        """Takes effect at the next access, so that it does not delay the route's next step."""
+        self._finished_segments[route].append(segments)
 
     def apply_copy(self, worker_ids: Iterable[int], copy: BlockCopy) -> None:
         rows = self._get_rows(worker_ids)
         self._valid_lengths[rows, copy.target.block] = np.minimum(
             self._valid_lengths[rows, copy.source], copy.token_count
         )
+
+    @property
+    def _valid_lengths(self) -> NDArray[np.int16]:
+        lengths = self._applied_lengths
+        while self._finished_segments:
+            route, parts = self._finished_segments.popitem()
+            segments = np.frombuffer(b"".join(parts), SEGMENT)
+            is_current = self.generations[segments["block"]] == segments["generation"]
+            ends = segments["position"] % self.block_size + segments["row_count"]
+            cells = np.array(self._get_rows(route))[:, None], segments["block"]
+            np.maximum.at(lengths, cells, (is_current * ends).astype(np.int16))
+        return lengths
 
     def _get_rows(self, worker_ids: Iterable[int]) -> list[int]:
         return [self._rows[worker_id] for worker_id in worker_ids]

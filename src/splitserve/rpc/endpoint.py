@@ -96,9 +96,10 @@ def describe_os_error(error: OSError) -> str:
             f"the peer's certificate was rejected ({error.verify_message}); "
             "all nodes need the same --credentials"
         )
-    if isinstance(error, ssl.SSLError | ConnectionResetError):
-        detail = getattr(error, "reason", None) or "connection reset"
-        return f"handshake failed ({detail}); check the address and the peer's --credentials"
+    if isinstance(error, ssl.SSLError):
+        return f"handshake failed ({error.reason}); check the address and the peer's --credentials"
+    if isinstance(error, ConnectionResetError):
+        return "handshake failed (connection reset): the peer is down, or has other --credentials"
     if error.errno is not None and error.errno > 0:  # Negative values are resolver errors.
         return os.strerror(error.errno).lower()
     return error.strerror or str(error)
