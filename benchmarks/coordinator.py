@@ -17,7 +17,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 from functools import partial
@@ -33,6 +33,7 @@ from splitserve.coordinator import group_messages as messages
 from splitserve.coordinator.clock import TICK_INTERVAL_S
 from splitserve.coordinator.cluster_state import ClusterRecord, encode_cluster_record
 from splitserve.coordinator.config import CoordinatorConfig
+from splitserve.coordinator.group_core import OUTPUTS_PER_SECOND
 from splitserve.coordinator.placement import Placement
 from splitserve.coordinator.server import CoordinatorServer
 from splitserve.coordinator.settings import Settings, Topology
@@ -54,10 +55,10 @@ from tests.tokenlog.harness import LogCluster, run_coordinator
 MODEL = "synthetic:demo"
 SESSIONS_PER_GROUP = 200
 TOKENS_PER_SECOND = 25
-ANSWER_LENGTHS = (100, 400)  # At the mean, 2,000 sessions start 200 turns per second.
 BLOCK_COUNT = 7000
 CONTEXT_LENGTH = 8192
 GATEWAY_COUNT = 4
+RAMP_UP_S = 20
 
 app = typer.Typer()
 
@@ -68,6 +69,7 @@ class StandInGroup:
     epoch = incarnation = 0
 
     def __init__(self):
+        self._group_count = 1
         self._runs = OrderedDict()  # The tag, the position and the final one, by run id.
 
     async def run(self):
@@ -76,7 +78,7 @@ class StandInGroup:
         )
         due_count, last_time = 0.0, time.monotonic()
         while connection.is_open:
-            await asyncio.sleep(TICK_INTERVAL_S)
+            await asyncio.sleep(max(TICK_INTERVAL_S, self._group_count / OUTPUTS_PER_SECOND))
             now, output = time.monotonic(), messages.GroupOutput(BLOCK_COUNT)
             due_count += (now - last_time) * TOKENS_PER_SECOND * len(self._runs)
             last_time = now
@@ -96,6 +98,7 @@ class StandInGroup:
 
     def handle_message(self, connection, envelope):
         if isinstance(envelope.message, messages.StartGroup):
+            self._group_count = envelope.message.placement.topology.group_count
             connection.send_message(messages.BlocksAdopted({}))
         else:
             for command in envelope.message.commands:
@@ -128,7 +131,8 @@ class Conversation(Exchange):
     totals = Totals()
     session_ids = itertools.count()
 
-    def __init__(self, pool, seed):
+    def __init__(self, pool, seed, mean_answer_length):
+        self._answer_lengths = mean_answer_length // 2, mean_answer_length * 3 // 2
         self._pool = pool
         self._rng = np.random.default_rng(seed)
         self._document = self._history = self._draw_tokens(7000)
@@ -169,11 +173,11 @@ class Conversation(Exchange):
         return self._rng.integers(4096, size=count, dtype=np.int32).tobytes()
 
     def _start_turn(self):
-        if len(self._history) // 4 > CONTEXT_LENGTH - 30 - ANSWER_LENGTHS[1]:
+        if len(self._history) // 4 > CONTEXT_LENGTH - 30 - self._answer_lengths[1]:
             self._history = self._document
         prompt, length = (
             self._history + self._draw_tokens(30),
-            int(self._rng.integers(*ANSWER_LENGTHS)),
+            int(self._rng.integers(*self._answer_lengths)),
         )
         session_id = str(next(self.session_ids))
         self._request = SessionRequest(session_id, "", prompt, SamplingParams(), length, (), b"")
@@ -218,20 +222,24 @@ async def store_cluster_record(cluster, group_count):
         await coordinator.commit_entries(EpochAdvanced(2, encode_cluster_record(record)))
 
 
-async def measure_interval(label, process, duration_s):
+async def measure_interval(label, process, pool, duration_s):
+    start_counters = pool.get_status().counters if pool.last_active.name == str(process.pid) else {}
     totals = Conversation.totals = Totals()
     cpu_s = sum(process.cpu_times()[:2])
     await asyncio.sleep(duration_s)
     elapsed_s, cpu_s = time.monotonic() - totals.started_at, sum(process.cpu_times()[:2]) - cpu_s
+    counters = Counter(pool.get_status().counters) - Counter(start_counters)
     print(
         f"{label}: {totals.token_count / elapsed_s:,.0f} tokens/s, "
         f"{totals.turn_count / elapsed_s:.0f} turns/s, {totals.refusal_count} refusals, "
+        f"{counters['log_commits'] / elapsed_s:.0f} commits/s of "
+        f"{counters['log_commit_us'] / max(counters['log_commits'], 1) / 1000:.0f} ms, "
         f"longest gap {totals.max_gap_s:.2f} s, coordinator CPU {cpu_s / elapsed_s:.0%}",
         flush=True,
     )
 
 
-async def measure_coordinators(cluster, group_count, run_count, stack):
+async def measure_coordinators(cluster, group_count, run_count, mean_answer_length, stack):
     credentials = cluster.credentials
     endpoints = ",".join(f"127.0.0.1:{port}" for port, _ in cluster.ports.values())
     await store_cluster_record(cluster, group_count)
@@ -251,24 +259,25 @@ async def measure_coordinators(cluster, group_count, run_count, stack):
     while not all(pool.get_status() for pool in pools):
         await asyncio.sleep(0.1)
     for seed in range(group_count * SESSIONS_PER_GROUP):
-        delay_s, pool = random.Random(seed).uniform(0, 10), pools[seed % GATEWAY_COUNT]
-        asyncio.get_running_loop().call_later(delay_s, Conversation, pool, seed)
-    await asyncio.sleep(15)
+        delay_s, pool = random.Random(seed).uniform(0, RAMP_UP_S), pools[seed % GATEWAY_COUNT]
+        asyncio.get_running_loop().call_later(delay_s, Conversation, pool, seed, mean_answer_length)
+    await asyncio.sleep(RAMP_UP_S + 5)
     for _ in range(run_count):
         active = processes[pools[0].last_active.name]
-        await measure_interval("full load", active, 10)
+        await measure_interval("full load", active, pools[0], 10)
         [standby] = set(processes.values()) - {active}
         active.send_signal(signal.SIGSTOP)
-        await measure_interval("takeover", standby, 8)
+        await measure_interval("takeover", standby, pools[0], 8)
         active.send_signal(signal.SIGCONT)
 
 
 @app.command("run")
-def run_benchmark(group_count: int = 10, run_count: int = 3):
+def run_benchmark(group_count: int = 10, run_count: int = 3, mean_answer_length: int = 450):
+    """With answers of 450 tokens, ten groups start 110 turns per second; with 250, 200."""
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         cluster = stack.enter_context(LogCluster(directory))
-        run_node(measure_coordinators(cluster, group_count, run_count, stack))
+        run_node(measure_coordinators(cluster, group_count, run_count, mean_answer_length, stack))
 
 
 if __name__ == "__main__":

@@ -19,6 +19,7 @@ from splitserve.coordinator.settings import Settings
 
 LOAD_COST_TOKENS = 200  # The cached tokens worth giving up for a group with one sequence fewer.
 SHORT_PROMPT_BLOCKS = 2  # With no more to compute, a prompt overtakes the long ones in its group.
+MAX_STARTS_PER_CALL = 256  # The next tick continues, so the log's heartbeat is not delayed.
 EVACUATION_DELAY_S = 1.0  # A move recomputes the whole context, which a reconnection does not.
 
 
@@ -124,7 +125,8 @@ class Admission:
         is_cache_unknown = self.is_taking_over or self._labeller.is_awaited
         if not is_cache_unknown:
             self.requeue_unlabelled_sequences()
-        while sequence := self._get_next_sequence():
+        max_running_count = len(self.running) + MAX_STARTS_PER_CALL
+        while len(self.running) < max_running_count and (sequence := self._get_next_sequence()):
             hashes = self._queued_hashes[sequence]
             if is_cache_unknown and not self._is_mostly_cached(sequence, hashes):
                 is_resumed = self._label_queue[sequence] = sequence in self._resumed_queue

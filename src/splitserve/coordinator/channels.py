@@ -79,8 +79,9 @@ class ChannelTable:
     def publish_tokens(self, entry: TokensAppended) -> None:
         subscribers, updates = self._subscribers, self._updates
         for tag, position, token_id in entry.iterate_rows():
-            for gateway_id, number in subscribers.get(tag, ()):
-                updates[gateway_id].append(SessionUpdate(number, position, [token_id], None, None))
+            for channel in subscribers.get(tag, ()):
+                update = SessionUpdate(channel.number, position, [token_id], None, None)
+                updates[channel.gateway_id].append(update)
 
     def flush_updates(self) -> None:
         """Send each gateway one frame with all its updates."""

@@ -1,6 +1,6 @@
 """One group's process, without I/O: it drives a `ReplicaGroup` and reports to the coordinator.
 
-A step's result leads to the next step here. The coordinator gets the tokens once per tick.
+A step's result leads to the next step here. The coordinator gets the tokens in batches.
 """
 
 from splitserve.coordinator import group_messages as messages
@@ -17,6 +17,7 @@ from splitserve.rpc.frame import Envelope
 from splitserve.rpc.worker_messages import Report, StepRejected, StepResult
 
 STATUS_INTERVAL_S = 0.1
+OUTPUTS_PER_SECOND = 600  # From all groups together: each message wakes the coordinator.
 
 
 class GroupCore:
@@ -35,6 +36,9 @@ class GroupCore:
         self._lease_end = 0.0
         self._output = messages.GroupOutput()
         self._is_output_urgent = False
+        self._output_timer = IntervalTimer(
+            clock, placement.topology.group_count / OUTPUTS_PER_SECOND
+        )
         self._status_timer = IntervalTimer(clock, STATUS_INTERVAL_S)
         self._reported_state: object = None
 
@@ -82,7 +86,8 @@ class GroupCore:
         self.group.handle_tick()
         self._finish_event()
         output = self._output
-        if output.token_ids or output.available_block_count != self.group.blocks.available_count:
+        has_pool_changed = output.available_block_count != self.group.blocks.available_count
+        if (output.token_ids or has_pool_changed) and self._output_timer.restart_if_due():
             self._send_output()
         state = self.members.change_count, self.group.scheduler.router
         if self._status_timer.restart_if_due() or state != self._reported_state:

@@ -1,6 +1,7 @@
 """The coordinator process: it stands by, serves a term when elected, and stands by again."""
 
 import asyncio
+import gc
 import logging
 
 from splitserve.coordinator.config import CoordinatorConfig
@@ -24,6 +25,7 @@ logger = logging.getLogger(__name__)
 
 ANNOUNCEMENT_INTERVAL_S = 0.1
 LOG_CHECK_INTERVAL_S = 0.5
+GC_THRESHOLD = 50_000  # More objects than a commit keeps alive, so that they are freed unscanned.
 
 
 class CoordinatorServer:
@@ -43,6 +45,7 @@ class CoordinatorServer:
 
     async def run(self) -> None:
         config = self._config
+        gc.set_threshold(GC_THRESHOLD)
         listener = await self._endpoint.listen(config.host, config.port, self._gateways)
         try:
             async with (

@@ -21,6 +21,11 @@ from splitserve.tokenlog.election import Leadership
 from splitserve.tokenlog.entries import LogEntry
 from splitserve.tokenlog.etcd import EtcdClient
 from splitserve.tokenlog.log import TokenLog
+from splitserve.tokenlog.reader import split_sequence
+
+MIN_LOAD_INTERVAL_S = 0.025  # Each new session needs a lookup, so those of a burst share a request.
+# Admitting all sessions of a takeover in one event would delay the heartbeat past its timeout.
+LOAD_PAGE_SIZE = 256
 
 
 class Term:
@@ -50,6 +55,7 @@ class Term:
         self._groups: dict[int, GroupProcess] = {}
         self._workers: dict[int, WorkerClient] = {}
         self._requested_session_ids: list[str] = []
+        self._loaded_at = 0.0
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def run(self) -> None:
@@ -171,9 +177,12 @@ class Term:
         self._context.tasks.create_task(load_tagged_sessions())
 
     async def _load_requested_sessions(self) -> None:
+        if (delay_s := self._loaded_at + MIN_LOAD_INTERVAL_S - time.monotonic()) > 0:
+            await asyncio.sleep(delay_s)
+        self._loaded_at = time.monotonic()
         session_ids, self._requested_session_ids = self._requested_session_ids, []
-        sessions = await self._log.load_sessions(session_ids)
-        self.dispatch_event(events.SessionsLoaded(session_ids, sessions))
+        for page in split_sequence(session_ids, LOAD_PAGE_SIZE):
+            self.dispatch_event(events.SessionsLoaded(page, await self._log.load_sessions(page)))
 
     async def _run_log(self) -> None:
         try:

@@ -24,7 +24,7 @@ from splitserve.tokenlog.records import (
     decode_record,
 )
 from splitserve.tokenlog.transaction import LeadershipLostError
-from splitserve.tokenlog.writer import MAX_ENTRY_COUNT, LogWriter
+from splitserve.tokenlog.writer import MAX_ENTRY_COUNT, Batch, LogWriter
 
 __all__ = ["LeadershipLostError", "LogListener", "TokenLog"]
 
@@ -32,6 +32,9 @@ logger = logging.getLogger(__name__)
 
 MIN_COMMIT_INTERVAL_S = 0.01
 HEARTBEAT_INTERVAL_S = 0.1
+# After a slower commit, the next request is sent first, and the listener works while etcd does.
+OVERLAP_THRESHOLD_S = 0.02
+REQUEST_SEND_TIME_S = 0.002
 # After a load, a session cannot expire for this long, so that the listener can register it first.
 LOAD_GRACE_PERIOD_S = 1.0
 # The loads after an election share most of their chunks. Later ones are too rare for a cache.
@@ -74,6 +77,7 @@ class TokenLog:
         self._revision = leadership.revision  # Of the last commit. It matches the writer's tail.
         self._chunk_cache: dict[bytes, bytes] | None = dict(prefetched_chunks or {})
         self._committed_entry_count = 0
+        self._unreported_batch: Batch | None = None
         self._expiring_tags: Sequence[int] = ()
         self._load_counts: Counter[int] = Counter()
         self._has_work = asyncio.Event()
@@ -133,14 +137,20 @@ class TokenLog:
             self._needs_lookup.set()
         self._expiring_tags = batch.expired_tags
 
-        self._revision = await batch.commit(self._client)
+        if self._unreported_batch:
+            await asyncio.sleep(
+                0
+            )  # The loop's clock, which timers start from, is stale until then.
+            asyncio.get_running_loop().call_later(REQUEST_SEND_TIME_S, self._report_commit)
+        revision = await batch.commit(self._client)
+        self._report_commit()
+        self._revision, self._unreported_batch = revision, batch
         self.counters["log_commits"] += 1
         self.counters["log_commit_us"] += round((time.monotonic() - start_time) * 1e6)
         self._writer.complete_batch(batch)
-        self._committed_entry_count += batch.entry_count
-        self._listener.handle_commit(self._committed_entry_count)
-        if batch.expired_tags:
-            self._listener.handle_expiry(batch.expired_tags)
+        if self._writer.queue and time.monotonic() - start_time > OVERLAP_THRESHOLD_S:
+            return
+        self._report_commit()
 
         if not batch.has_backlog:
             await asyncio.sleep(start_time + MIN_COMMIT_INTERVAL_S - time.monotonic())
@@ -148,6 +158,14 @@ class TokenLog:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(start_time + HEARTBEAT_INTERVAL_S - time.monotonic()):
                     await self._has_work.wait()
+
+    def _report_commit(self) -> None:
+        batch, self._unreported_batch = self._unreported_batch, None
+        if batch:
+            self._committed_entry_count += batch.entry_count
+            self._listener.handle_commit(self._committed_entry_count)
+            if batch.expired_tags:
+                self._listener.handle_expiry(batch.expired_tags)
 
     async def _recover_state(self) -> None:
         """Replay the batch records, which loads and commits wait for. Then complete the catalog."""

@@ -1,6 +1,7 @@
 """The values stored in etcd: a format version, a checksum and a MessagePack body."""
 
 import struct
+import zlib
 from typing import TypeVar
 
 import msgspec
@@ -11,6 +12,10 @@ from splitserve.rpc.session_messages import FinishReason, SessionRequest
 from splitserve.tokenlog.keys import DIGEST_SIZE
 
 FORMAT_VERSION = 1
+# Set in the version byte if the body is deflated. etcd's JSON interface is slow per byte, and a
+# large batch record is mostly similar tags.
+COMPRESSED_FLAG = 0x80
+MIN_COMPRESSED_SIZE = 4096
 _PREFIX = struct.Struct("<BQ")
 
 
@@ -111,21 +116,24 @@ RecordT = TypeVar("RecordT", bound=Record)
 
 
 def encode_record(key: bytes, record: Record) -> bytes:
-    body = msgspec.msgpack.encode(record)
-    return _PREFIX.pack(FORMAT_VERSION, _compute_checksum(key, body)) + body
+    version, body = FORMAT_VERSION, msgspec.msgpack.encode(record)
+    if isinstance(record, BatchRecord) and len(body) >= MIN_COMPRESSED_SIZE:
+        version, body = version | COMPRESSED_FLAG, zlib.compress(body, level=1)
+    return _PREFIX.pack(version, _compute_checksum(key, body)) + body
 
 
 def decode_record(key: bytes, value: bytes, record_type: type[RecordT]) -> RecordT:
     try:
         version, checksum = _PREFIX.unpack_from(value)
         body = value[_PREFIX.size :]
-        if version != FORMAT_VERSION:
+        if version & ~COMPRESSED_FLAG != FORMAT_VERSION:
             problem = f"has format version {version}, but this release reads {FORMAT_VERSION}"
         elif checksum != _compute_checksum(key, body):
             problem = "has a wrong checksum"
         else:
+            body = zlib.decompress(body) if version & COMPRESSED_FLAG else body
             return msgspec.msgpack.decode(body, type=record_type)
-    except (struct.error, msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+    except (struct.error, zlib.error, msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         problem = f"is not a valid {record_type.__name__}"
     raise DamagedRecordError(f"token log record {key.decode(errors='replace')} {problem}")
 

@@ -45,18 +45,27 @@ MAX_CHECKPOINT_COUNT = 16  # Two operations each.
 # Removing a session takes as many operations as opening it, so cleanup keeps up at any load.
 MAX_CLEANUP_OPERATION_COUNT = 48
 OPERATIONS_PER_REMOVAL = 3
-# Entries may use this much of the share of cleanup, if the previous transaction had none.
-LENDABLE_OPERATION_COUNT = 42
+# If the previous transaction had no cleanup, most of its share goes to entries and checkpoints.
+# A transaction must checkpoint about twice the sessions that it opens, or batch records pile up.
+LENT_ENTRY_OPERATION_COUNT = 22
+LENT_CHECKPOINT_COUNT = 10
 
 
 class Batch(FencedTransaction):
     """A transaction, with what the writer must record once it has committed."""
 
-    def __init__(self, keys: KeySpace, previous: LeaderRecord, lent_count: int) -> None:
+    def __init__(self, keys: KeySpace, previous: LeaderRecord, is_lending: bool) -> None:
         leader = msgspec.structs.replace(previous, sequence=previous.sequence + 1)
         super().__init__(keys.leader, previous, leader)
-        self.max_entry_operation_count = MAX_ENTRY_OPERATION_COUNT + lent_count
-        self.max_cleanup_operation_count = MAX_CLEANUP_OPERATION_COUNT - lent_count
+        self.max_entry_operation_count = MAX_ENTRY_OPERATION_COUNT
+        self.max_checkpoint_count = MAX_CHECKPOINT_COUNT
+        self.max_cleanup_operation_count = MAX_CLEANUP_OPERATION_COUNT
+        if is_lending:
+            self.max_entry_operation_count += LENT_ENTRY_OPERATION_COUNT
+            self.max_checkpoint_count += LENT_CHECKPOINT_COUNT
+            self.max_cleanup_operation_count -= (
+                LENT_ENTRY_OPERATION_COUNT + 2 * LENT_CHECKPOINT_COUNT
+            )
         self.entry_count = 0
         self.token_count = 0
         self.needs_lookup = False  # The next entry has a tag that the catalog does not know yet.
@@ -112,7 +121,7 @@ class LogWriter:
 
     def create_batch(self) -> Batch:
         """Return an empty batch, which is a heartbeat."""
-        return Batch(self._keys, self._leader, 0 if self._had_cleanup else LENDABLE_OPERATION_COUNT)
+        return Batch(self._keys, self._leader, is_lending=not self._had_cleanup)
 
     def fill_batch(self, batch: Batch, now: float, is_loaded: Callable[[int], bool]) -> None:
         while self.queue and batch.has_capacity() and self._add_entry(batch, self.queue[0], now):
@@ -249,7 +258,7 @@ class LogWriter:
             self._checkpoint_tags = list(self.tail)
             self._has_batch_records = False
         while self._checkpoint_tags:
-            if len(batch.checkpointed_tags) == MAX_CHECKPOINT_COUNT:
+            if len(batch.checkpointed_tags) == batch.max_checkpoint_count:
                 return
             if batch.byte_count > 2 * MAX_ENTRY_BYTE_COUNT:
                 return
