@@ -6,6 +6,7 @@ import openai
 import pytest
 
 from splitserve.client import AsyncClient, GatewayError
+from splitserve.rpc.session_messages import OpenSession, Refused
 from tests.gateway.fake_coordinator import compute_tokens
 from tests.gateway.harness import SEED, read_error, wait_until
 
@@ -118,3 +119,16 @@ async def test_python_client_does_not_mix_choices(harness):
     async with AsyncClient(harness.url) as client:
         with pytest.raises(GatewayError, match="n must be 1"):
             await client.complete_prompt("hello", n=2)
+
+
+async def test_refused_request_leaves_no_choice_in_the_log(harness):
+    apply_command = harness.active._apply_command
+
+    def refuse_third_session(connection, command):
+        if isinstance(command, OpenSession) and len(harness.log.sessions) >= 2:
+            return Refused(command.channel, "capacity_exceeded", "the queue is full")
+        return apply_command(connection, command)
+
+    harness.active._apply_command = refuse_third_session
+    assert (await harness.post_completion(n=4)).status == 429
+    assert not harness.log.sessions

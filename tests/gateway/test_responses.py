@@ -127,6 +127,9 @@ async def test_output_items_are_valid_input(harness, client):
         await client.responses.retrieve(response.id)
     with pytest.raises(openai.BadRequestError, match="not a stored response"):
         await client.responses.create(input="a", previous_response_id=response.id)
+    path = "/v1/sessions/" + response.id.replace("resp_", "sess-")
+    for method, suffix in [("GET", ""), ("GET", "/stream"), ("POST", "/cancel")]:
+        assert (await harness.send_request(method, path + suffix)).status == 404
 
 
 @pytest.mark.parametrize("is_streamed", [False, True])

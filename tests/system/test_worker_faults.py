@@ -22,9 +22,11 @@ def list_blobs(cluster, worker):
 def test_each_worker_is_killed_in_turn_under_200_streams(cluster):
     coordinator = cluster.get_status()["coordinator"]
     sent_bytes = cluster.get_counter("weight_bytes_sent")
-    with run_load(cluster, stream_count=200, prompt_length=50, max_tokens=1500) as load:
+    with run_load(cluster):  # These sessions last through all the kills.
         for worker in cluster.list_nodes("worker"):
-            load.fail_over_from(worker)
+            with run_load(cluster, stream_count=200, prompt_length=50, max_tokens=1500) as load:
+                load.fail_over_from(worker)
+                assert not any(stream.is_complete for stream in load.streams)
     assert cluster.get_status()["coordinator"] == coordinator
     assert cluster.get_counter("weight_bytes_sent") == sent_bytes
 

@@ -67,7 +67,7 @@ def test_repeated_fetch_batches_tails_and_reads_each_once():
         messages.append(network.deliver_packet(network.packets.popleft()))
     messages += network.deliver_packets()
     assert replica.get_states() == source.get_states()
-    assert not network.packets
+    assert not replica.core.replica.fetcher._queue
     assert count_kv_bytes(messages) == 200 * layout.token_bytes
     read_count = sum(isinstance(message, KvRead) for message in messages)
     # The pacer's request size sets the count. The first few reads are smaller.

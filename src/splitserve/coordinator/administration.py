@@ -28,8 +28,11 @@ def change_worker(membership: Membership, change: ChangeWorker, *, has_credentia
         membership.add_worker(worker_id)
     else:
         raise UserError(f"there is no worker named {change.name}; adding one takes an address")
-    records[worker_id].mode = _MODES[change.action]
-    membership.publish_role(membership.workers[worker_id])
+    worker = membership.workers[worker_id]
+    if worker.record.mode != "active" and not worker.record.is_member:
+        worker.reset_provisioning()  # It may become a spare.
+    worker.record.mode = _MODES[change.action]
+    membership.publish_role(worker)
     membership.epochs.propose_epoch()
 
 

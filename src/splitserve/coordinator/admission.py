@@ -16,10 +16,12 @@ from splitserve.coordinator.group_messages import (
 from splitserve.coordinator.labelling import BlockLabeller
 from splitserve.coordinator.sequence import Sequence
 from splitserve.coordinator.settings import Settings
+from splitserve.rpc.frame import MAX_BODY_SIZE
 
 LOAD_COST_TOKENS = 200  # The cached tokens worth giving up for a group with one sequence fewer.
 SHORT_PROMPT_BLOCKS = 2  # With no more to compute, a prompt overtakes the long ones in its group.
 MAX_STARTS_PER_CALL = 256  # The next tick continues, so the log's heartbeat is not delayed.
+MAX_UNCONFIRMED_BYTES = MAX_BODY_SIZE // 4  # Of requests on their way to the groups.
 EVACUATION_DELAY_S = 1.0  # A move recomputes the whole context, which a reconnection does not.
 
 
@@ -31,6 +33,7 @@ class Run:
     sequence: Sequence
     group: GroupHandle
     unconfirmed_block_count: int
+    unconfirmed_bytes: int
 
 
 class Admission:
@@ -49,6 +52,7 @@ class Admission:
         self._block_size = block_size
         self._settings = settings
         self._clock = clock
+        self._unconfirmed_bytes = 0
         self._run_ids = itertools.count(1)
         self._resumed_queue: OrderedDict[Sequence, None] = OrderedDict()
         self._tenant_queues: dict[str, OrderedDict[Sequence, None]] = {}
@@ -173,10 +177,12 @@ class Admission:
     def _start_run(self, sequence: Sequence, hashes: list[int]) -> bool:
         block_count = sequence.count_max_blocks(self._block_size)
         group = self._choose_group(sequence, hashes, block_count)
-        if group is None:
+        if group is None or self._unconfirmed_bytes > MAX_UNCONFIRMED_BYTES:
             return False
         self.withdraw_sequence(sequence)
-        run = Run(next(self._run_ids), sequence, group, block_count)
+        size = sequence.tokens.itemsize * len(sequence.tokens) + len(sequence.request.metadata)
+        run = Run(next(self._run_ids), sequence, group, block_count, size)
+        self._unconfirmed_bytes += size
         self.running[sequence] = self.runs_by_id[run.run_id] = run
         self._tenant_loads[sequence.tenant] += 1
         group.run_count += 1
@@ -218,4 +224,5 @@ class Admission:
 
     def _release_reservation(self, run: Run) -> None:
         run.group.unconfirmed_block_count -= run.unconfirmed_block_count
-        run.unconfirmed_block_count = 0
+        self._unconfirmed_bytes -= run.unconfirmed_bytes
+        run.unconfirmed_block_count = run.unconfirmed_bytes = 0

@@ -103,14 +103,15 @@ class GroupCore:
                     self._remove_sequence(sequence)
             case messages.RenewLease(duration_s):
                 self._lease_end = self._clock.now + duration_s
-            case messages.LabelBlocks(sessions):
-                for item in sessions:
-                    self.group.blocks.label_blocks(Sequence(item.tag, item.request, item.token_ids))
+            case messages.LabelBlocks(item):
+                self.group.blocks.label_blocks(Sequence(item.tag, item.request, item.token_ids))
             case messages.EraseTags(tags):
                 for tag in tags:
                     self.group.blocks.erase_tag(tag)
             case _:
                 self.members.apply_change(command)
+                # Accepted tokens must reach the log before the epoch that fences their worker.
+                self._is_output_urgent = True
 
     def _finish_event(self) -> None:
         self.group.send_copies()

@@ -41,7 +41,8 @@ class GroupHandle:
 
     @property
     def is_serving(self) -> bool:
-        return self.is_adopted and not self.status.outage
+        is_removed = self._record.group_modes[self.index] == "removed"
+        return self.is_adopted and not self.status.outage and not is_removed
 
     @property
     def is_status_current(self) -> bool:

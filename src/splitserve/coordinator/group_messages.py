@@ -70,7 +70,7 @@ class StopSequence(Message):
 class LabelBlocks(Message):
     """Give the adopted blocks of these sessions their tokens."""
 
-    sessions: list[StoredSession]
+    session: StoredSession
 
 
 class EraseTags(Message):

@@ -52,9 +52,9 @@ class BlockLabeller:
         for group in self._groups.values():
             if tags := sorted(absent_tags & group.adopted_lengths.keys()):
                 group.send_command(EraseTags(tags))
-            if sessions := [item for item in page.sessions if item.tag in group.adopted_lengths]:
-                group.send_command(LabelBlocks(sessions))
-            for session in sessions:
+            for session in [item for item in page.sessions if item.tag in group.adopted_lengths]:
+                group.send_command(LabelBlocks(session))
+                self._groups.flush_commands()  # A page of long prompts would exceed one frame.
                 sequence = Sequence(session.tag, session.request, session.token_ids)
                 group.affinity.add_prefixes(hash_prefixes(sequence, self._block_size))
         self._is_loading = False

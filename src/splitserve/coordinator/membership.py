@@ -37,6 +37,8 @@ logger = logging.getLogger(__name__)
 # and the window in which a second restart counts as a crash loop.
 LAST_COPY_TIMEOUTS = 4
 CRASH_LOOP_TIMEOUTS = 4
+# A drained worker learns of no deletions, so it keeps its KV only for the time of a short reboot.
+DRAINED_KV_TIMEOUTS = 4
 
 
 class Membership:
@@ -166,11 +168,19 @@ class Membership:
         for slot in self.record.list_slots():
             if slot not in holders and (candidate := self._find_candidate(slot)):
                 self._admit_worker(candidate, slot)
+        self._provision_workers()
+
+    def _provision_workers(self) -> None:
+        kv_deadline = self._clock.now - DRAINED_KV_TIMEOUTS * self._eviction_timeout_s
         for worker in self.workers.values():
             is_ready = worker.disconnection is None and worker.join_epoch <= self.epochs.committed
             has_role = worker.record.is_member or worker.is_available
-            if is_ready and has_role and not worker.is_provisioning:
-                self._provision_worker(worker)
+            if not is_ready or worker.is_provisioning:
+                continue
+            if has_role:
+                self._provision_worker(worker, list_blob_sources(self.record, worker.worker_id))
+            elif not worker.defect and worker.alive_at < kv_deadline:
+                self._provision_worker(worker, [])
 
     def _connect_worker(self, worker: Worker, reason: str) -> None:
         worker.disconnection = WorkerDisconnected(worker.worker_id, reason)
@@ -183,9 +193,9 @@ class Membership:
         self._effects.release_worker(worker.worker_id, erase=erase)
         self.epochs.propose_epoch()
 
-    def _provision_worker(self, worker: Worker) -> None:
+    def _provision_worker(self, worker: Worker, sources: list[tuple[str, ...]]) -> None:
+        """A worker without a slot frees its memory, and stages the shards that have `sources`."""
         worker.is_provisioning = True
-        sources = list_blob_sources(self.record, worker.worker_id)
         self._effects.provision_worker(worker.worker_id, worker.member_slot, sources)
 
     def _review_member(self, worker: Worker, slot: Slot) -> None:

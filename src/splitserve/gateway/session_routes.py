@@ -10,7 +10,7 @@ from splitserve.gateway.coordinators import CoordinatorPool
 from splitserve.gateway.errors import JsonResponse
 from splitserve.gateway.event_stream import EventStream
 from splitserve.gateway.reader import SessionReader
-from splitserve.gateway.session_ids import parse_completion_id
+from splitserve.gateway.session_ids import create_not_found_error, parse_completion_id
 from splitserve.gateway.sessions import SessionClient, wait_for_texts
 from splitserve.model.request import get_flag
 from splitserve.model.tokenizer import Tokenizer
@@ -40,8 +40,7 @@ class SessionRoutes:
 
     async def get_session(self, request: Request, completion_id: str) -> Response:
         session_ids = parse_completion_id(completion_id)
-        readers = [await self._sessions.fetch_session(request, id_) for id_ in session_ids]
-        return await _summarize_sessions(readers)
+        return await _summarize_sessions(await self._fetch_sessions(request, session_ids))
 
     async def resume_stream(
         self, request: Request, completion_id: str, after: str = "0"
@@ -55,6 +54,7 @@ class SessionRoutes:
 
         choices = await self._sessions.resume_choices(request, session_ids)
         for choice, position in zip(choices, positions, strict=True):
+            _require_stored(choice.reader)
             await choice.reader.read_text(position)
             if choice.reader.position != position and (position or not choice.close_if_finished()):
                 expected = f"at most {choice.reader.position} for choice {choice.index}"
@@ -65,12 +65,19 @@ class SessionRoutes:
 
     async def cancel_session(self, request: Request, completion_id: str) -> Response:
         session_ids = parse_completion_id(completion_id)
+        await self._fetch_sessions(request, session_ids)  # A 404 must have no effect.
         readers = [await self._sessions.cancel_session(request, id_) for id_ in session_ids]
         return await _summarize_sessions(readers)
 
     async def delete_session(self, request: Request, completion_id: str) -> Response:
         await self._sessions.delete_sessions(request, parse_completion_id(completion_id))
         return JsonResponse({"id": completion_id, "object": "session.deleted", "deleted": True})
+
+    async def _fetch_sessions(
+        self, request: Request, session_ids: Sequence[str]
+    ) -> list[SessionReader]:
+        fetch_session = self._sessions.fetch_session
+        return [_require_stored(await fetch_session(request, id_)) for id_ in session_ids]
 
     async def _create_sessions(self, request: Request, *, chat: bool) -> Response:
         body = requests.parse_body(await request.body())
@@ -85,6 +92,13 @@ class SessionRoutes:
         if is_streamed:
             return EventStream(request, choices, encoder)
         return JsonResponse(encoder.build_completion(await wait_for_texts(choices)))
+
+
+def _require_stored(reader: SessionReader) -> SessionReader:
+    """Raise a 404 for the session of a response that was created with `store` false."""
+    if (response := reader.metadata.response) and not response.store:
+        raise create_not_found_error(reader.snapshot.request.session_id)
+    return reader
 
 
 def _parse_positions(field: str, text: str, choice_count: int) -> list[int | None]:

@@ -83,7 +83,14 @@ class SessionClient:
             sampling = replace(stored.sampling, seed=(stored.sampling.seed + index) % 2**64)
             sibling = replace(stored, session_id=session_id, sampling=sampling)
             subscriptions[index] = self._create_subscription(request, session_id, sibling)
-        others = [await self._wait_for_choice(*item) for item in subscriptions.items()]
+        try:
+            others = [await self._wait_for_choice(*item) for item in subscriptions.items()]
+        except ApiError as error:
+            # The client gets no id, so it could neither resume nor delete the admitted choices.
+            if error.status == 429 and "Idempotency-Key" not in request.headers:
+                sibling_ids = [derive_session_id(stored.session_id, i) for i in subscriptions]
+                await self.delete_sessions(request, [stored.session_id, *sibling_ids])
+            raise
         for choice in others:  # One may remain from an earlier use of the idempotency key.
             check_repeated_request(session, choice.reader.snapshot.request)
         return [first, *others]
