@@ -2,10 +2,8 @@ import contextlib
 
 import pytest
 
-pytest.register_assert_rewrite("tests.system.harness", "tests.system.streams")
-
-from splitserve.cluster.ports import PortReservations  # noqa: E402
-from tests.system.harness import SMALL_CLUSTER, open_cluster  # noqa: E402
+from splitserve.cluster.ports import PortReservations
+from tests.system.harness import SMALL_CLUSTER, open_cluster
 
 
 class SharedCluster(contextlib.ExitStack):
