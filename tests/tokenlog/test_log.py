@@ -1,13 +1,14 @@
 """Commits, loads, elections and maintenance on a healthy three-member etcd."""
 
 import asyncio
+import math
 import random
 import time
 
 import msgspec
 import pytest
 
-from splitserve.tokenlog import election
+from splitserve.tokenlog import election, writer
 from splitserve.tokenlog.chunks import split_prompt
 from splitserve.tokenlog.election import win_election
 from splitserve.tokenlog.entries import (
@@ -216,6 +217,32 @@ async def test_damaged_record_is_reported_by_key_and_affects_one_session(client,
         sessions = await coordinator.log.load_sessions(["session-1", "session-2"])
         assert list(sessions) == ["session-2"]
         assert f"{item.key.decode()} has a wrong checksum" in caplog.text
+
+
+async def test_sessions_that_exceed_one_response_are_loaded(client):
+    entries = [
+        SessionOpened(
+            tag, msgspec.structs.replace(create_entry(tag).request, metadata=bytes(10**6)), 0
+        )
+        for tag in range(5)
+    ]
+    async with run_coordinator(client) as coordinator:
+        await coordinator.commit_entries(*entries)
+        sessions = await coordinator.log.load_tagged_sessions(range(5))
+    assert [session.request for session in sessions] == [entry.request for entry in entries]
+
+
+async def test_batch_records_that_exceed_one_response_are_replayed(client, monkeypatch):
+    monkeypatch.setattr(writer, "CHECKPOINT_INTERVAL_S", math.inf)
+    tags, token_count, page_size = [0, 2**64 - 1], 200_000, writer.MAX_TOKEN_COUNT // 2
+    async with run_coordinator(client) as coordinator:
+        coordinator.append_entries(*map(create_entry, tags))
+        for start in range(1, token_count, page_size):  # A token takes at least 12 bytes.
+            positions = sorted(2 * list(range(start, start + page_size)))
+            coordinator.append_entries(TokensAppended(tags * page_size, positions, positions))
+        await coordinator.commit_entries()
+    async with run_coordinator(client) as coordinator, asyncio.timeout(60):
+        assert await coordinator.load_tokens(0) == list(range(1, token_count + 1))
 
 
 async def test_invalid_entries_are_never_committed(client):

@@ -35,6 +35,10 @@ class EtcdError(Exception):
     """A request failed or timed out. A write may have been applied, or may be applied later."""
 
 
+class ResponseTooLargeError(EtcdError):
+    """The response exceeds the JSON gateway's limit, which is 4 MiB in etcd 3.4."""
+
+
 def format_url(endpoint: str, credentials: Credentials | None) -> str:
     """Return the URL for `endpoint`. Plain text to a remote host requires an explicit `http://`."""
     if endpoint.startswith(("http://", "https://")):
@@ -113,6 +117,8 @@ class EtcdClient:
                     if not isinstance(result, EtcdError):
                         self._track_leader(url, result.header.raft_term)
                         return result
+                    if isinstance(result, ResponseTooLargeError):
+                        raise result
                     errors[url] = result
         finally:
             for attempt in attempts:
@@ -202,7 +208,9 @@ class EtcdClient:
                 content = await response.read()
             if response.status != 200:
                 reason = content[:200].decode(errors="replace").strip()
-                return EtcdError(f"HTTP {response.status} {reason}")
+                is_too_large = "received message larger than max" in reason
+                error_type = ResponseTooLargeError if is_too_large else EtcdError
+                return error_type(f"HTTP {response.status} {reason}")
             # 64-bit integers arrive as strings, which only the lax mode converts.
             return msgspec.json.decode(content, type=response_type, strict=False)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:

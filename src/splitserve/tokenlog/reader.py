@@ -13,7 +13,7 @@ import msgspec
 
 from splitserve.tokenlog.chunks import unpack_chunk
 from splitserve.tokenlog.entries import StoredSession
-from splitserve.tokenlog.etcd import EtcdClient
+from splitserve.tokenlog.etcd import EtcdClient, ResponseTooLargeError
 from splitserve.tokenlog.etcd_messages import (
     MAX_OPERATION_COUNT,
     KeyValue,
@@ -63,13 +63,9 @@ class SnapshotReader:
         self._options = {"revision": revision, "serializable": True}
 
     async def read_ranges(self, selections: Iterable[Request]) -> list[list[KeyValue]]:
-        operations = [{"request_range": selection | self._options} for selection in selections]
         results = []
-        for group in split_sequence(operations, MAX_OPERATION_COUNT):
-            response = await self._client.send_request(
-                "kv/txn", {"success": group}, TransactionResponse, hedge_delay_s=READ_HEDGE_DELAY_S
-            )
-            results += response.get_ranges()
+        for group in split_sequence(list(selections), MAX_OPERATION_COUNT):
+            results += await self._read_group(group)
         return results
 
     async def find_tags(self, session_ids: Sequence[str]) -> list[int]:
@@ -121,6 +117,25 @@ class SnapshotReader:
                 with skip_damaged_session():
                     record = decode_record(key, _get_first_value(key, items), ChunkRecord)
                     self._chunks[key] = unpack_chunk(record)
+
+    async def _read_group(self, selections: Sequence[Request]) -> list[list[KeyValue]]:
+        """Use one request, and bisect it if its response is too large."""
+        request = {"success": [{"request_range": item | self._options} for item in selections]}
+        try:
+            response = await self._client.send_request(
+                "kv/txn", request, TransactionResponse, hedge_delay_s=READ_HEDGE_DELAY_S
+            )
+        except ResponseTooLargeError:
+            if middle := len(selections) // 2:
+                first_half = await self._read_group(selections[:middle])
+                return first_half + await self._read_group(selections[middle:])
+            (selection,) = selections
+            if "range_end" not in selection or selection.get("keys_only"):
+                raise
+            (items,) = await self._read_group([selection | {"keys_only": True}])
+            results = await self.read_ranges(select_key(item.key) for item in items)
+            return [list(itertools.chain(*results))]
+        return response.get_ranges()
 
     def _assemble_session(
         self, tag: int, prompt: bytes, items: list[KeyValue], tail: Segment | None
