@@ -14,6 +14,8 @@ from splitserve.tensor.device import DeviceError
 from splitserve.tensor.validation import decode_graph, validate_graph
 from splitserve.tokenlog import records
 from splitserve.tokenlog.chunks import unpack_chunk
+from splitserve.tokenlog.entries import TokensAppended
+from splitserve.tokenlog.tail import LogTail, pack_tokens
 from splitserve.worker.peer_messages import ToWorker
 
 MESSAGE_TYPES = (FromGateway, ToGateway, FromWorker, ToWorker)
@@ -111,10 +113,10 @@ def fuzz_records(data):
                 unpack_chunk(chunk)
             case records.IndexRecord() as index:
                 index.split_digests()
-            case records.BatchRecord(segments):
-                tail = records.SegmentMap()
-                for segment in segments:
-                    tail[segment.tag].merge_segment(segment)
+            case records.BatchRecord() as batch:
+                tail = LogTail()
+                tail.apply_record(batch)
+                tail.list_segments()
     except records.DamagedRecordError:
         return False
     return True
@@ -122,7 +124,13 @@ def fuzz_records(data):
 
 def list_record_seeds():
     for selector, record_type in enumerate(RECORD_TYPES):
-        yield bytes([selector]) + encode_example(inspect.type_info(record_type))
+        body = encode_example(inspect.type_info(record_type))
+        if record_type is records.BatchRecord:  # Its type does not give the number of planes.
+            planes = pack_tokens(TokensAppended([1, 2, 1], [1, 1, 2], [7, 8, 9]))
+            body = msgspec.msgpack.encode(
+                record_type([records.Segment(1, 0, [], "stop")], [2], planes)
+            )
+        yield bytes([selector]) + body
 
 
 # Each target returns whether its input was accepted.

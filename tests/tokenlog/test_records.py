@@ -57,15 +57,6 @@ def test_malformed_body_with_a_valid_checksum_raises_no_other_error(record, offs
         decode_record(KEY, encode_record(KEY, msgspec.Raw(body)), type(record))
 
 
-def test_large_batch_record_is_compressed():
-    record = records.BatchRecord([Segment(2**40 + index, 7, [index]) for index in range(1000)], [])
-    value = encode_record(KEY, record)
-    assert len(value) < len(msgspec.msgpack.encode(record)) / 2
-    assert decode_record(KEY, value, records.BatchRecord) == record
-    with pytest.raises(DamagedRecordError):
-        decode_record(KEY, b"\1" + value[1:], records.BatchRecord)
-
-
 def test_unknown_format_version_is_named():
     with pytest.raises(DamagedRecordError, match="format version 2"):
         decode_record(KEY, b"\2" + encode_record(KEY, Segment(1))[1:], Segment)

@@ -28,6 +28,11 @@ class TokensAppended(Entry, frozen=True, tag=1):
     def iterate_rows(self) -> Iterator[tuple[int, int, int]]:
         return zip(self.tags, self.positions, self.token_ids, strict=True)
 
+    def extend_rows(self, later: "TokensAppended") -> None:
+        self.tags.extend(later.tags)
+        self.positions.extend(later.positions)
+        self.token_ids.extend(later.token_ids)
+
     def select_rows(self, selectors: list[bool]) -> "TokensAppended":
         if all(selectors):
             return self

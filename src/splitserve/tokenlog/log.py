@@ -17,12 +17,7 @@ from splitserve.tokenlog.etcd import EtcdClient
 from splitserve.tokenlog.etcd_messages import KeyValue, select_prefix
 from splitserve.tokenlog.keys import BUCKET_COUNT, parse_key_suffix
 from splitserve.tokenlog.reader import SnapshotReader, skip_damaged_session, split_sequence
-from splitserve.tokenlog.records import (
-    BatchRecord,
-    IndexRecord,
-    SegmentMap,
-    decode_record,
-)
+from splitserve.tokenlog.records import BatchRecord, IndexRecord, decode_record
 from splitserve.tokenlog.transaction import LeadershipLostError
 from splitserve.tokenlog.writer import MAX_ENTRY_COUNT, Batch, LogWriter
 
@@ -30,7 +25,11 @@ __all__ = ["LeadershipLostError", "LogListener", "TokenLog"]
 
 logger = logging.getLogger(__name__)
 
+# A commit has a fixed cost, which includes a frame to each gateway, so large ones are spaced out.
+# That delays tokens, but does not slow their generation.
 MIN_COMMIT_INTERVAL_S = 0.01
+MAX_COMMIT_INTERVAL_S = 0.025
+COMMIT_INTERVAL_PER_TOKEN_S = 15e-6
 HEARTBEAT_INTERVAL_S = 0.1
 # After a slower commit, the next request is sent first, and the listener works while etcd does.
 OVERLAP_THRESHOLD_S = 0.02
@@ -138,9 +137,8 @@ class TokenLog:
         self._expiring_tags = batch.expired_tags
 
         if self._unreported_batch:
-            await asyncio.sleep(
-                0
-            )  # The loop's clock, which timers start from, is stale until then.
+            # The loop's clock, which timers start from, is stale until the next iteration.
+            await asyncio.sleep(0)
             asyncio.get_running_loop().call_later(REQUEST_SEND_TIME_S, self._report_commit)
         revision = await batch.commit(self._client)
         self._report_commit()
@@ -153,7 +151,9 @@ class TokenLog:
         self._report_commit()
 
         if not batch.has_backlog:
-            await asyncio.sleep(start_time + MIN_COMMIT_INTERVAL_S - time.monotonic())
+            spacing_s = COMMIT_INTERVAL_PER_TOKEN_S * len(batch.tokens.tags)
+            interval_s = min(MIN_COMMIT_INTERVAL_S + spacing_s, MAX_COMMIT_INTERVAL_S)
+            await asyncio.sleep(start_time + interval_s - time.monotonic())
         if not (batch.has_backlog or batch.has_maintenance):
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(start_time + HEARTBEAT_INTERVAL_S - time.monotonic()):
@@ -172,7 +172,7 @@ class TokenLog:
         async for item in self._scan_prefix(self._keys.batch_prefix, REPLAY_PAGE_SIZE):
             self._writer.apply_record(decode_record(item.key, item.value, BatchRecord))
             await asyncio.sleep(0)
-        await self._look_up_tags(set(self._writer.tail))
+        await self._look_up_tags(self._writer.finish_replay())
         self._is_recovered.set()
         self._has_work.set()
 
@@ -221,9 +221,7 @@ class TokenLog:
 
     async def _read_sessions(self, tags: Sequence[int]) -> list[StoredSession]:
         tags = [tag for tag in tags if tag not in self._expiring_tags]
-        tail = SegmentMap()
-        for tag in self._writer.tail.keys() & tags:
-            tail[tag].merge_segment(self._writer.tail[tag])  # A copy: commits continue meanwhile.
+        tail = self._writer.tail.copy_segments(tags)  # Commits continue during the read.
         reader = self._create_reader()
         return await reader.read_sessions(await self._read_indexes(reader, tags), tail)
 

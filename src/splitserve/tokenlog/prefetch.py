@@ -19,6 +19,7 @@ from splitserve.tokenlog.records import (
     LeaderRecord,
     decode_record,
 )
+from splitserve.tokenlog.tail import unpack_tokens
 
 PREFETCH_INTERVAL_S = 0.5
 RECENT_BATCH_COUNT = 16  # A generating session has a token in one of these.
@@ -53,7 +54,8 @@ class PromptPrefetcher:
         first_key = keys.get_batch_key(max(leader.sequence - RECENT_BATCH_COUNT, 0))
         (items,) = await reader.read_ranges([select_prefix(keys.batch_prefix) | {"key": first_key}])
         records = (decode_record(item.key, item.value, BatchRecord) for item in items)
-        tags = {segment.tag for record in records for segment in record.segments}
+        columns = (unpack_tokens(record.token_planes)["tag"].tolist() for record in records)
+        tags: set[int] = set().union(*columns)
         self._seen_times |= dict.fromkeys(tags, time.monotonic())
         indexes = await reader.read_indexes(list(tags - self._chunk_keys.keys()))
         chunk_keys = reader.list_chunk_keys(indexes)

@@ -1,7 +1,6 @@
 """The values stored in etcd: a format version, a checksum and a MessagePack body."""
 
 import struct
-import zlib
 from typing import TypeVar
 
 import msgspec
@@ -12,10 +11,6 @@ from splitserve.rpc.session_messages import FinishReason, SessionRequest
 from splitserve.tokenlog.keys import DIGEST_SIZE
 
 FORMAT_VERSION = 1
-# Set in the version byte if the body is deflated. etcd's JSON interface is slow per byte, and a
-# large batch record is mostly similar tags.
-COMPRESSED_FLAG = 0x80
-MIN_COMPRESSED_SIZE = 4096
 _PREFIX = struct.Struct("<BQ")
 
 
@@ -67,7 +62,7 @@ class Segment(Record):
         self.token_ids += token_ids[len(overlap) :]
 
     def merge_segment(self, later: "Segment") -> None:
-        if later.start == self.start + len(self.token_ids):  # The usual case, once per token.
+        if later.start == self.start + len(self.token_ids):
             self.token_ids += later.token_ids
         elif later.token_ids:
             self.extend_tokens(later.start, later.token_ids)
@@ -84,8 +79,11 @@ class SegmentMap(dict[int, Segment]):
 class BatchRecord(Record):
     """What one transaction generated, for all sessions. A checkpoint replaces it with segments."""
 
-    segments: list[Segment]
+    segments: list[Segment]  # The finish reasons.
     removed_tags: list[int]
+    # Plane `i` has byte `i` of each `TOKEN_ROW`, or one byte if that is the same in all rows.
+    # etcd's JSON interface is slow per byte, and most planes are constant.
+    token_planes: list[bytes] = []
 
 
 class HeaderRecord(Record):
@@ -116,24 +114,21 @@ RecordT = TypeVar("RecordT", bound=Record)
 
 
 def encode_record(key: bytes, record: Record) -> bytes:
-    version, body = FORMAT_VERSION, msgspec.msgpack.encode(record)
-    if isinstance(record, BatchRecord) and len(body) >= MIN_COMPRESSED_SIZE:
-        version, body = version | COMPRESSED_FLAG, zlib.compress(body, level=1)
-    return _PREFIX.pack(version, _compute_checksum(key, body)) + body
+    body = msgspec.msgpack.encode(record)
+    return _PREFIX.pack(FORMAT_VERSION, _compute_checksum(key, body)) + body
 
 
 def decode_record(key: bytes, value: bytes, record_type: type[RecordT]) -> RecordT:
     try:
         version, checksum = _PREFIX.unpack_from(value)
         body = value[_PREFIX.size :]
-        if version & ~COMPRESSED_FLAG != FORMAT_VERSION:
+        if version != FORMAT_VERSION:
             problem = f"has format version {version}, but this release reads {FORMAT_VERSION}"
         elif checksum != _compute_checksum(key, body):
             problem = "has a wrong checksum"
         else:
-            body = zlib.decompress(body) if version & COMPRESSED_FLAG else body
             return msgspec.msgpack.decode(body, type=record_type)
-    except (struct.error, zlib.error, msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+    except (struct.error, msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         problem = f"is not a valid {record_type.__name__}"
     raise DamagedRecordError(f"token log record {key.decode(errors='replace')} {problem}")
 

@@ -6,6 +6,7 @@ fixed share of each transaction, so it neither races with entries nor adds a rou
 
 from collections import deque
 from collections.abc import Callable, Sequence
+from itertools import filterfalse
 
 import msgspec
 
@@ -27,10 +28,10 @@ from splitserve.tokenlog.records import (
     IndexRecord,
     LeaderRecord,
     Record,
-    Segment,
     SegmentMap,
     StateRecord,
 )
+from splitserve.tokenlog.tail import LogTail, pack_tokens
 from splitserve.tokenlog.transaction import FencedTransaction
 
 CHECKPOINT_INTERVAL_S = 5.0
@@ -67,11 +68,12 @@ class Batch(FencedTransaction):
                 LENT_ENTRY_OPERATION_COUNT + 2 * LENT_CHECKPOINT_COUNT
             )
         self.entry_count = 0
-        self.token_count = 0
+        self.tokens = TokensAppended([], [], [])
+        self.record: BatchRecord | None = None
         self.needs_lookup = False  # The next entry has a tag that the catalog does not know yet.
         self.has_backlog = False
         self.has_maintenance = False
-        self.segments = SegmentMap()
+        self.finishes = SegmentMap()
         self.opened_tags: list[int] = []
         self.removed_tags: list[int] = []
         self.expired_tags: list[int] = []
@@ -80,19 +82,17 @@ class Batch(FencedTransaction):
     def has_capacity(self) -> bool:
         return (
             self.entry_count < MAX_ENTRY_COUNT
-            and self.token_count < MAX_TOKEN_COUNT
+            and len(self.tokens.tags) < MAX_TOKEN_COUNT
             and len(self.operations) < self.max_entry_operation_count
             and self.byte_count < MAX_ENTRY_BYTE_COUNT
         )
-
-    def build_record(self) -> BatchRecord:
-        return BatchRecord(list(self.segments.values()), self.removed_tags)
 
 
 class LogWriter:
     def __init__(self, keys: KeySpace, leader: LeaderRecord, catalog: Catalog) -> None:
         self.queue: deque[LogEntry] = deque()
-        self.tail = SegmentMap()  # Committed tokens that are not yet in a checkpoint.
+        self.tail = LogTail()
+        self._positions: dict[int, int] = {}  # By tag: of the last token in the tail or in flight.
         self._keys = keys
         self._leader = leader
         self._catalog = catalog
@@ -132,23 +132,29 @@ class LogWriter:
         self._add_checkpoint(batch, now)
         self._add_cleanup(batch, now, is_loaded)
         batch.has_maintenance = len(batch.operations) > entry_operation_count
-        if batch.segments or batch.removed_tags:
-            batch.put_record(self._keys.get_batch_key(batch.leader.sequence), batch.build_record())
+        if batch.tokens.tags or batch.finishes or batch.removed_tags:
+            finishes = list(batch.finishes.values())
+            batch.record = BatchRecord(finishes, batch.removed_tags, pack_tokens(batch.tokens))
+            batch.put_record(self._keys.get_batch_key(batch.leader.sequence), batch.record)
 
     def complete_batch(self, batch: Batch) -> None:
         self._leader = batch.leader
         for tag in batch.checkpointed_tags:
-            del self.tail[tag]
-        if batch.segments or batch.removed_tags:
-            self.apply_record(batch.build_record())
+            if self.tail.frozen.pop(tag).end == self._positions.get(tag):
+                del self._positions[tag]
+        if batch.record:
+            self.apply_record(batch.record)
 
     def apply_record(self, record: BatchRecord) -> None:
         """Update `tail` with a committed record of this term or of an earlier one."""
         self._has_batch_records = True
-        for segment in record.segments:
-            self.tail[segment.tag].merge_segment(segment)
-        for tag in record.removed_tags:
-            self.tail.pop(tag, None)
+        self.tail.apply_record(record)
+
+    def finish_replay(self) -> set[int]:
+        """Call this after applying the records of earlier terms. Return the tags in `tail`."""
+        segments = self.tail.list_segments()
+        self._positions = {segment.tag: segment.end for segment in segments if segment.token_ids}
+        return {segment.tag for segment in segments}
 
     def _add_entry(self, batch: Batch, entry: LogEntry, now: float) -> bool:
         """Return False if `entry` needs a later transaction. etcd allows one write per key."""
@@ -167,7 +173,7 @@ class LogWriter:
             return not batch.needs_lookup  # Entries of a removed session have no effect.
         match entry:
             case SessionFinished():
-                segment = batch.segments[entry.tag]
+                segment = batch.finishes[entry.tag]
                 segment.finish_reason = segment.finish_reason or entry.reason
             case SessionDeleted():
                 if entry.tag in batch.opened_tags:
@@ -176,25 +182,22 @@ class LogWriter:
         return True
 
     def _add_tokens(self, batch: Batch, entry: TokensAppended) -> bool:
-        is_stored = list(map(self._catalog.sessions.__contains__, entry.tags))
-        if not (all(is_stored) or all(map(self._catalog.is_known, entry.tags))):
+        positions, sessions = self._positions, self._catalog.sessions
+        new_tags = list(filterfalse(positions.__contains__, entry.tags))  # The others are stored.
+        if not all(map(self._catalog.is_known, new_tags)):
             batch.needs_lookup = True
             return False
-        batch.token_count += len(entry.tags)
-        segments, tail = batch.segments, self.tail
-        for tag, position, token_id in entry.select_rows(is_stored).iterate_rows():
-            segment = segments.get(tag)
-            previous = segment or tail.get(tag)
+        if not all(map(sessions.__contains__, new_tags)):
+            entry = entry.select_rows(list(map(sessions.__contains__, entry.tags)))
+        for tag, position in zip(entry.tags, entry.positions, strict=True):
             # Once committed, a gap would make every later leader fail to replay the batch records.
-            if previous and previous.token_ids and position != previous.end + 1:
+            if positions.get(tag) != position - 1 and tag in positions:
                 raise ValueError(
                     f"an appended token's position is {position} for tag {tag}, "
-                    f"expected {previous.end + 1}"
+                    f"expected {positions[tag] + 1}"
                 )
-            if segment:
-                segment.extend_tokens(position - 1, [token_id])
-            else:
-                segments[tag] = Segment(tag, position - 1, [token_id])
+            positions[tag] = position
+        batch.tokens.extend_rows(entry)
         return True
 
     def _add_session(self, batch: Batch, entry: SessionOpened, now: float) -> bool:
@@ -227,15 +230,17 @@ class LogWriter:
         batch.delete_keys(select_key(self._keys.get_index_key(tag)))
         batch.delete_keys(select_key(self._keys.get_id_key(index.id_digest, tag)))
         batch.delete_keys(select_prefix(self._keys.get_session_prefix(tag)))
-        batch.segments.pop(tag, None)
+        batch.finishes.pop(tag, None)
+        self._positions.pop(tag, None)
         batch.removed_tags.append(tag)
 
     def _add_cleanup(self, batch: Batch, now: float, is_loaded: Callable[[int], bool]) -> None:
         """Delete unreferenced chunks, then expired sessions."""
 
         def is_in_use(tag: int) -> bool:
-            is_in_batch = tag in batch.segments or tag in batch.opened_tags
-            return is_in_batch or tag in self.tail or is_loaded(tag)
+            is_in_batch = tag in batch.finishes or tag in batch.opened_tags
+            is_in_tail = tag in self._positions or self.tail.has_segment(tag)
+            return is_in_batch or is_in_tail or is_loaded(tag)
 
         digests = self._catalog.pop_unreferenced_digests(batch.max_cleanup_operation_count)
         for digest in digests:
@@ -255,20 +260,22 @@ class LogWriter:
                 return
             self._checkpoint_time = now
             self._checkpoint_sequence = batch.leader.sequence
-            self._checkpoint_tags = list(self.tail)
+            self.tail.freeze_segments()
+            self._checkpoint_tags = list(self.tail.frozen)
             self._has_batch_records = False
         while self._checkpoint_tags:
             if len(batch.checkpointed_tags) == batch.max_checkpoint_count:
                 return
             if batch.byte_count > 2 * MAX_ENTRY_BYTE_COUNT:
                 return
-            if index := self._catalog.sessions.get(self._checkpoint_tags.pop()):
-                segment = self.tail[index.tag]
+            tag = self._checkpoint_tags.pop()
+            if index := self._catalog.sessions.get(tag):
+                segment = self.tail.frozen[tag]
                 start = segment.start if segment.token_ids else None
                 index.write_time = now
-                batch.put_record(self._keys.get_segment_key(index.tag, start), segment)
-                batch.put_record(self._keys.get_index_key(index.tag), index)
-                batch.checkpointed_tags.append(index.tag)
+                batch.put_record(self._keys.get_segment_key(tag, start), segment)
+                batch.put_record(self._keys.get_index_key(tag), index)
+                batch.checkpointed_tags.append(tag)
         end_key = self._keys.get_batch_key(self._checkpoint_sequence)
         batch.delete_keys({"key": self._keys.batch_prefix, "range_end": end_key})
         self._checkpoint_sequence = None
