@@ -52,9 +52,10 @@ def _describe_replica(group: ReplicaGroup, members: GroupMembers, worker_id: int
 
 def _get_state(group: ReplicaGroup, worker_id: int) -> tuple[WorkerState, str]:
     verdict = group.detector.workers[worker_id].verdict
+    replica = group.replicas[worker_id]
+    # A download saturates the worker's link, so its replies are often late. It has no steps yet.
+    if not replica.has_weights and verdict.health < Health.DOWN:
+        return "loading", ""
     if verdict.health:
         return "down" if verdict.health == Health.DOWN else "suspect", f"it {verdict.reason}"
-    replica = group.replicas[worker_id]
-    if not replica.has_weights:
-        return "loading", ""
     return "restoring" if replica.is_restoring else "healthy", ""
