@@ -49,5 +49,15 @@ worker is fenced until it restarts.
 The first version kept the dispute in the group. The simulation readmitted the sequence to another group
 and blamed nobody, so the dispute now travels with the sequence.
 
+The test's ten seeds hid two defects. Of 120 seeds, nine failed, two of them with a wrong token:
+
+- A recomputation could copy its first tokens from another session's damaged block. The dispute then
+  repeated without end, until a suspicion put both lanes on the damaged worker, which agreed with itself.
+  A disputed sequence now uses no cached block.
+- The later shards kept KV that they had computed from the wrong activations, and were blamed for it.
+  A fence for a defect now invalidates the group's KV, as under the other policies.
+
+With only the second fix, four of 120 seeds failed; with both, none of 240.
+
 Limits: a shard with one usable copy is not verified. A worker that is always wrong keeps the dispute
 open until its own integrity check fences it; its sessions pause meanwhile, and get no wrong token.

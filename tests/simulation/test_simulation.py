@@ -32,7 +32,8 @@ def test_promises_hold_under_the_other_policies(replication):
         assert run_seed(seed, replication).leader.core.get_status().state != "unavailable"
 
 
-@pytest.mark.parametrize("seed", range(10))
+# In seeds 37 and 39, a damaged block of another session matches a part of the disputed prefix.
+@pytest.mark.parametrize("seed", [*range(10), 37, 39])
 def test_verification_withholds_wrong_tokens_and_fences_the_worker(seed):
     world = World(seed, Replication.VERIFY, copy_counts=(2, 3))
     world.start_clients()

@@ -9,7 +9,7 @@ from splitserve.coordinator.group import ReplicaGroup
 from splitserve.coordinator.group_members import GroupMembers
 from splitserve.coordinator.group_status import describe_group
 from splitserve.coordinator.interface import GroupEffects
-from splitserve.coordinator.replication import Replication
+from splitserve.coordinator.prefix_index import PrefixMatch
 from splitserve.coordinator.sequence import Sequence
 from splitserve.coordinator.validation import ModelLimits, validate_worker_event
 from splitserve.coordinator.verifier import Outcome
@@ -29,7 +29,6 @@ class GroupCore:
         self.group = ReplicaGroup(start.epoch, placement, start.settings, clock, effects)
         self.members = GroupMembers(self.group, effects)
         self._effects = effects
-        self._replication = start.settings.replication
         self._limits = ModelLimits(start.vocab_size, placement.topology.context_length)
         self._sequences: dict[int, Sequence] = {}  # By run id.
         self._run_ids: dict[Sequence, int] = {}
@@ -74,9 +73,12 @@ class GroupCore:
             case Report():
                 group.handle_report(worker_id, message)
         while group.defects:
-            self.members.fence_defective(*group.defects.popitem())
-            if self._replication != Replication.VERIFY:
+            defective_id, defect = group.defects.popitem()
+            is_member = defective_id in self.members.roles
+            self.members.fence_defective(defective_id, defect)
+            if is_member:
                 # Its output has reached its replicas and all later shards, since an unknown time.
+                # Even `Replication.VERIFY` compares only the steps that yield a token.
                 group.blocks.invalidate_blocks(group.blocks.list_blocks())
                 self._restart_sequences(list(group.scheduler.cursors))
         self._finish_event()
@@ -140,7 +142,10 @@ class GroupCore:
     def _start_sequence(self, run_id: int, sequence: Sequence) -> None:
         group = self.group
         group.blocks.label_blocks(sequence)
-        match = group.blocks.index.match_prefix(sequence)
+        if sequence.disputed_outputs:  # Other cached blocks may be damaged too.
+            match = PrefixMatch([], None, 0)
+        else:
+            match = group.blocks.index.match_prefix(sequence)
         self._is_output_urgent = True  # The client's response waits for it.
         if not group.blocks.can_allocate(sequence, match):
             self._output.declined_run_ids.append(run_id)
