@@ -53,6 +53,22 @@ def test_resumed_session_avoids_its_removed_group():
     assert world.log.find_session("0").finish_reason == "length"
 
 
+def test_resumed_session_returns_to_its_group_despite_the_load():
+    world = World(1, Replication.STREAM, (2,), (2,))
+    gateway, index = start_session(world)
+    admission = world.leader.core.admission
+    [sequence] = admission.running
+    while len(sequence.tokens) <= world.placement.block_size:
+        world.engine.run_for(0.001)
+    gateway.send_command(Unsubscribe(0))
+    world.engine.run_for(0.1)
+    world.leader.core.groups[index].run_count += 1
+    gateway.send_command(GetSession(1, "0", "tenant", subscribe=True))
+    while not admission.running:
+        world.engine.run_for(0.001)
+    assert admission.running[sequence].group.index == index
+
+
 def test_accepted_tokens_leave_a_group_before_it_confirms_a_fence():
     world = create_world(2)
     _, index = start_session(world)

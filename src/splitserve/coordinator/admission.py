@@ -198,7 +198,7 @@ class Admission:
     def _choose_group(
         self, sequence: Sequence, hashes: list[int], block_count: int
     ) -> GroupHandle | None:
-        costs: dict[GroupHandle, tuple[int, int]] = {}
+        costs: dict[GroupHandle, tuple[int, int, int]] = {}
         for group in self._groups.values():
             # After a takeover, a session returns to its group: the loads are still incomplete.
             adopted_count = group.adopted_lengths.get(sequence.tag, 0)
@@ -213,7 +213,8 @@ class Admission:
                 cost = group.run_count * LOAD_COST_TOKENS + missing_count * self._block_size
                 if missing_count > SHORT_PROMPT_BLOCKS:
                     cost += group.prefill_token_count
-                costs[group] = -adopted_count, cost
+                # Recomputation would stall an answer that has begun, so it outweighs any load.
+                costs[group] = -adopted_count, missing_count if sequence.position else 0, cost
         return min(costs, key=costs.__getitem__, default=None)
 
     def _end_run(self, run: Run) -> None:
