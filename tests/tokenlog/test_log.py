@@ -219,6 +219,21 @@ async def test_damaged_record_is_reported_by_key_and_affects_one_session(client,
         assert f"{item.key.decode()} has a wrong checksum" in caplog.text
 
 
+@pytest.mark.parametrize("is_damaged", [False, True])
+async def test_reused_id_of_a_replayed_session_names_the_new_one(client, monkeypatch, is_damaged):
+    monkeypatch.setattr(writer, "CHECKPOINT_INTERVAL_S", math.inf)
+    async with run_coordinator(client) as coordinator:
+        await coordinator.commit_entries(create_entry(1, session_id="id"), *create_tokens(1, 0, 3))
+    async with run_coordinator(client) as coordinator:
+        if is_damaged:
+            request = {"key": coordinator.leadership.keys.get_header_key(1), "value": b"damaged"}
+            await client.send_request("kv/put", request, Response)
+        else:
+            await coordinator.commit_entries(SessionDeleted(1))
+        await coordinator.commit_entries(create_entry(2, session_id="id"))
+        assert (await coordinator.log.load_sessions(["id"]))["id"].tag == 2
+
+
 async def test_sessions_that_exceed_one_response_are_loaded(client):
     entries = [
         SessionOpened(

@@ -8,6 +8,7 @@ from splitserve.coordinator.config import CoordinatorConfig
 from splitserve.coordinator.gateway_server import GatewayServer
 from splitserve.coordinator.group_handle import GroupFailedError
 from splitserve.coordinator.group_pool import GroupProcessPool
+from splitserve.coordinator.heap_reserve import HeapReserve
 from splitserve.coordinator.interface import Event
 from splitserve.coordinator.model_store import ModelStore
 from splitserve.coordinator.preemption import PreemptionMonitor
@@ -39,6 +40,7 @@ class CoordinatorServer:
             self._dispatch_event, self._build_announcement, self._preemption.record_report
         )
         self._pool = GroupProcessPool(config.group_command, config.topology.group_count)
+        self._reserve = HeapReserve(config.topology, config.settings)
         self._term: Term | None = None
         self._log_leader: str | None = None
         self._log_problem: str | None = "the log's members have not answered yet"
@@ -69,10 +71,13 @@ class CoordinatorServer:
         prefetcher = PromptPrefetcher(etcd, self._config.cluster_name)
         async with asyncio.TaskGroup() as tasks:
             prefetching = tasks.create_task(prefetcher.run())
+            reserving = tasks.create_task(self._reserve.fill_reserve())
             leadership = await win_election(
                 etcd, self._config.cluster_name, self._config.name, self._preemption.should_preempt
             )
             prefetching.cancel()
+            reserving.cancel()
+        self._reserve.release_reserve()
         logger.info("elected at epoch %d", leadership.epoch)
         self._endpoint.epoch = leadership.epoch
         self._store.sent_bytes = 0

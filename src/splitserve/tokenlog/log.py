@@ -15,7 +15,7 @@ from splitserve.tokenlog.election import Leadership
 from splitserve.tokenlog.entries import EpochAdvanced, LogEntry, StoredSession, TokensAppended
 from splitserve.tokenlog.etcd import EtcdClient
 from splitserve.tokenlog.etcd_messages import KeyValue, select_prefix
-from splitserve.tokenlog.keys import BUCKET_COUNT, parse_key_suffix
+from splitserve.tokenlog.keys import BUCKET_COUNT, hash_session_id, parse_key_suffix
 from splitserve.tokenlog.reader import SnapshotReader, skip_damaged_session, split_sequence
 from splitserve.tokenlog.records import BatchRecord, IndexRecord, decode_record
 from splitserve.tokenlog.transaction import LeadershipLostError
@@ -43,6 +43,7 @@ READ_GROUP_SIZE = 64
 MAX_CONCURRENT_READS = 4
 SCAN_PAGE_SIZE = 256
 REPLAY_PAGE_SIZE = 128
+SCAN_PAUSE_S = 0.1
 
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
@@ -79,6 +80,8 @@ class TokenLog:
         self._unreported_batch: Batch | None = None
         self._expiring_tags: Sequence[int] = ()
         self._load_counts: Counter[int] = Counter()
+        self._loading_id_count = 0
+        self._replayed_tags: dict[bytes, int] = {}  # By id digest, until the session's first load.
         self._has_work = asyncio.Event()
         self._needs_lookup = asyncio.Event()
         self._is_recovered = asyncio.Event()
@@ -104,10 +107,14 @@ class TokenLog:
 
     async def load_sessions(self, session_ids: Sequence[str]) -> dict[str, StoredSession]:
         """Return the committed state of each intact session. Requires `run` to be running."""
-        groups = await self._read_in_groups(
-            session_ids, lambda group: self._create_reader().find_tags(group)
-        )
-        sessions = await self.load_tagged_sessions(list(itertools.chain(*groups)))
+        self._loading_id_count += len(session_ids)
+        try:
+            tags = await self._find_tags(session_ids)
+            sessions = await self.load_tagged_sessions(tags)
+            if len(sessions) < len(tags):  # The id of a damaged session may have been used again.
+                sessions = await self.load_tagged_sessions(await self._find_tags(session_ids))
+        finally:
+            self._loading_id_count -= len(session_ids)
         return {session.request.session_id: session for session in sessions}
 
     async def load_tagged_sessions(self, tags: Sequence[int]) -> list[StoredSession]:
@@ -173,10 +180,15 @@ class TokenLog:
             self._writer.apply_record(decode_record(item.key, item.value, BatchRecord))
             await asyncio.sleep(0)
         await self._look_up_tags(self._writer.finish_replay())
+        self._replayed_tags = {
+            index.id_digest: tag for tag, index in self._catalog.sessions.items()
+        }
         self._is_recovered.set()
         self._has_work.set()
 
         for prefix in map(self._keys.get_index_prefix, range(BUCKET_COUNT)):
+            while self._loading_id_count > READ_GROUP_SIZE:  # Clients wait for these.
+                await asyncio.sleep(SCAN_PAUSE_S)
             async for item in self._scan_prefix(prefix, SCAN_PAGE_SIZE):
                 with skip_damaged_session():
                     record = decode_record(item.key, item.value, IndexRecord)
@@ -211,6 +223,21 @@ class TokenLog:
             unknown_tags, lambda group: self._read_indexes(self._create_reader(), group)
         )
 
+    async def _find_tags(self, session_ids: Sequence[str]) -> list[int]:
+        """The sessions that a takeover interrupted were replayed, so their ids need no read."""
+        await self._is_recovered.wait()
+        tags, other_ids = [], []
+        for session_id in session_ids:
+            tag = self._replayed_tags.pop(hash_session_id(session_id), None)
+            if tag is not None and tag in self._catalog.sessions:
+                tags.append(tag)
+            else:
+                other_ids.append(session_id)
+        groups = await self._read_in_groups(
+            other_ids, lambda group: self._create_reader().find_tags(group)
+        )
+        return list(itertools.chain(tags, *groups))
+
     async def _read_indexes(
         self, reader: SnapshotReader, tags: Sequence[int]
     ) -> dict[int, IndexRecord]:
@@ -222,8 +249,11 @@ class TokenLog:
     async def _read_sessions(self, tags: Sequence[int]) -> list[StoredSession]:
         tags = [tag for tag in tags if tag not in self._expiring_tags]
         tail = self._writer.tail.copy_segments(tags)  # Commits continue during the read.
-        reader = self._create_reader()
-        return await reader.read_sessions(await self._read_indexes(reader, tags), tail)
+        reader, known = self._create_reader(), self._catalog.sessions
+        # The catalog runs ahead of the commits, but the opening of a session with a tail is in one.
+        indexes = {tag: known[tag] for tag in tail if tag in known}
+        indexes |= await self._read_indexes(reader, [tag for tag in tags if tag not in indexes])
+        return await reader.read_sessions({t: indexes[t] for t in tags if t in indexes}, tail)
 
     async def _read_in_groups(
         self, items: Sequence[ItemT], read_group: Callable[[Sequence[ItemT]], Awaitable[ResultT]]
