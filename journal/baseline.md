@@ -46,3 +46,19 @@ changes neither gain nor lose while every worker is healthy:
 |---|---|---|
 | baseline | 22.24, 22.44, 22.38 | 83, 81, 83 |
 | 2dbb0d8 | 22.46, 22.49, 22.47 | 87, 80, 77 |
+
+## After the work on the token path
+
+The steady workload, alternating with 011e0df on a host of family 25. [token-time.md](token-time.md) has
+each change's own gain; part of it is a more exact emulation. CPU time per token fell by about 3%.
+
+| Commit | Median tokens/s | Worst stall, ms | Stolen time, % |
+|---|---|---|---|
+| baseline | 22.05, 22.29, 22.00 | 88, 404, 90 | 0.1, 0.1, 0.3 |
+| 011e0df | 24.52, **23.09**, 24.67 | 82, 137, 87 | 0.0, 1.0, 0.1 |
+
+The second run missed the required 24 tokens/s.
+
+By mistake, one reboot run at 7710ba4 shared its pinned cores with a second full cluster, and then with
+that cluster's token check. Its worst stall was **303 ms** against a limit of 300, with the driver itself
+up to 241 ms late, and restoration took 19.6 and 213 s. The figures in the docs are from a second run.
