@@ -6,7 +6,8 @@ no code with `splitserve bench` and use only HTTP and `splitserve reference`.
 
 **No token was wrong or lost. The rate and the 200 ms stall goal were missed, restoration was slow,
 and a coordinator takeover sometimes stalled streams for more than 2 s.** A
-[second](#second-check-commit-2dbb0d8) and a [third check](#third-check-commit-5af46fe) cover later commits.
+[second](#second-check-commit-2dbb0d8), a [third](#third-check-commit-5af46fe) and a
+[fourth check](#fourth-check-commit-b71ae2b) cover later commits.
 
 ## Set-up
 
@@ -208,3 +209,96 @@ The other faults were not repeated, including a coordinator that is cut from the
 
 On three more machines, `python -m tests.simulation.scenarios FIRST COUNT stream` passed all seeds from
 0 to 9,999, with 8,559,283 tokens in 116,998 simulated seconds.
+
+## Fourth check (commit b71ae2b)
+
+Since the third check, steps moved into a child process of the coordinator, and takeover, token
+records, KV checks and streaming were rewritten. The set-up, recorder and checks were the same, except
+that the caps began after prefill. All faults hit one 20-minute run with 200 unshared long contexts.
+Each began in the state `healthy`, and none was repeated. From the coordinator faults on, three more
+clients streamed Responses and `n=3` completions, and resumed at random.
+
+**No token was wrong or lost, and no worker fault stalled a stream for more than 200 ms. A frozen
+group process exceeded the 2 s takeover bound. The healthy rate was 18.9 and 17.7 tokens/s in two
+intervals, still below the target of about 20.**
+
+| Promise | Result |
+|---|---|
+| P1 | Held. All 3,651,181 tokens of 9,356 sessions, and their text, equal the reference. The comparison detected a token altered as a control |
+| P2 | Held. None of 293 stored positions read before a resume was below the tokens received. All 8,184 streamed sessions replayed identically |
+| P3 | Held: 151 to 200 ms in nine cases. One interval without a fault had a gap of 190 ms. Follow-up turns' first tokens took up to 0.40 s |
+| P4 | No violation, on the same indirect evidence |
+| P5 | Held. Without a shard, streams paused and refusals began after 1 s; without a quorum, after 2 and 5 s |
+| Takeover within 2 s | Held in five faults, and missed with a frozen group process. No connection broke |
+| Log leader fault within 1.5 s | Held in two faults |
+| Streams and access | Held. A chunk arrived at least every 1.05 s, and only gateways' power losses broke connections. Keys were isolated, and 237 deleted sessions stayed deleted |
+| Responses and `n` | Held. Sequence numbers and positions were contiguous through 279 resume attempts, and all 66,000 tokens equal the reference |
+
+| Fault | Stall | Recovery |
+|---|---|---|
+| Worker frozen for 5 s, partitioned for 6 s | 176, 200 ms | Healthy 3, 5 s after the fault's end |
+| Worker's outbound, inbound traffic dropped | 152, 165 ms | 4 s |
+| One direction between two workers dropped | 151 ms | 2 s |
+| Worker power loss | 157 ms | 15 s from its restart |
+| Worker partitioned for 20 s, and evicted | 184 ms | 11 s |
+| Worker drained and added again | 175 ms | 3 s |
+| Worker machine replaced | 197 ms | 201 s from its start; 14.5 tokens/s from the loss until then |
+| Active coordinator: partition, freeze, power loss | 1.30, 1.34, 1.45 s | |
+| Active coordinator cut from the workers | 1.71 s | No request was refused (second check: 5.27 s, two refusals) |
+| Group process killed | 1.30 s | The standby took over |
+| Group process frozen | 4.23 s | The coordinator resigned after its 3 s silence timeout |
+| Log leader: partition, freeze | 0.76, 0.71 s | |
+| No quorum for 13 s | 14.0 s | |
+| Gateway power loss | 12.8 s | The recorder's read timeout is 12 s of it. All 93 streams resumed |
+| Both copies of a shard lost power for 10 s | 23.1 s | Serving 5 s after the restart |
+| All 19 servers lost power for about 10 s | 28.1 s | Serving 11 s after the first restart |
+
+The state now stays `degraded` until the last session's KV is rebuilt. Not checked: several groups,
+the erasure of a drained worker's KV, and `background`, `store` and `previous_response_id`.
+
+### Deployment from the cluster file, and 30 minutes without a fault
+
+Twenty more machines followed [deployment.md](../docs/deployment.md), with two cores each (coordinators:
+three). They have no systemd, so the unit was not tested. The page had two defects at this commit:
+
+1. The command without systemd left `/opt/splitserve/bin` off `PATH`. Log nodes missed the bundled
+   etcd, tried to download it, and exited.
+2. `credentials create` failed because the build machine could not resolve the log hosts. Its error
+   names `--host`, which worked; the page did not.
+
+`splitserve bench --workload long-context --seed 73 --duration 1800` then found no violation. The caps
+began 166 s into the measured period, so the rates are slightly too high for capped links.
+
+| Figure | Result |
+|---|---|
+| Evictions, refusals, pauses | 0 |
+| Token gap: median, 99th percentile, maximum | 57, 96, 234 ms |
+| Rate | Median 16.8 tokens/s per session; 3,394 in total |
+| Steps that overran the emulated step time | 7.65% |
+| Suspicions | 37 of workers and 1 of a link; 268 of 698,215 steps were repeated |
+| Compared with the reference | The first 24 minutes: 4,895,986 of 6,164,406 tokens, all equal |
+
+| Resident MB, child processes included | Start | 20 minutes | End |
+|---|--:|--:|--:|
+| Worker | 919 to 1,028 | 920 to 1,028 | 920 to 1,028 |
+| Coordinator: active, standby | 321, 190 | 328, 191 | 329, 191 |
+| Gateway | 111 to 113 | 113 to 115 | 113 to 115 |
+| Log node | 142 to 148 | 304 to 310 | 385 to 388 |
+
+etcd still grew by 8 MB per minute. No session had reached the retention of an hour, so this run does
+not show that its memory levels off.
+
+### Simulation and log size
+
+`python -m tests.simulation.scenarios FIRST COUNT stream` passed all seeds from 0 to 9,999, with
+9,442,106 tokens in 118,166 simulated seconds. `python -m benchmarks.token_log` ran once on eight cores:
+
+| Figure, with 47,002 sessions in the log | Result |
+|---|---|
+| Database | 736 MB; 748 MB at the end |
+| Election, three times | 0.73, 0.72, 0.73 s |
+| Loading 200 sessions by id | 0.33, 0.17, 0.16 s |
+| Loading 1,000 sessions by tag | 0.65, 0.43, 0.36 s |
+| Commit at full load | Median 12 ms; 99th percentile 22 to 39 ms |
+| Longest commit with the etcd leader paused, killed | 676, 588 ms |
+| A killed member's rejoin | 5.9 to 6.2 s |
