@@ -62,3 +62,10 @@ The second run missed the required 24 tokens/s.
 By mistake, one reboot run at 7710ba4 shared its pinned cores with a second full cluster, and then with
 that cluster's token check. Its worst stall was **303 ms** against a limit of 300, with the driver itself
 up to 241 ms late, and restoration took 19.6 and 213 s. The figures in the docs are from a second run.
+
+The main workload, alternating with 7710ba4 on a host of family 25, with under 0.1% stolen time:
+
+| Commit | Median tokens/s | Slowest 1% | After the kill | Worst stall, ms |
+|---|---|---|---|---|
+| baseline | 19.8, 19.9, 19.6 | 15.5, 15.7, 14.8 | 15.5, 15.6, 14.8 | 154, 186, 153 |
+| 7710ba4 | 22.5, 22.5, 22.7 | 18.9, 19.0, 18.8 | 18.9, 18.9, 18.8 | 154, 157, 144 |
