@@ -10,6 +10,7 @@ from typing import Any, TypeAlias, TypeVar, cast
 import numba
 import numpy as np
 from numpy.typing import NDArray
+from xxhash import xxh3_64_hexdigest
 
 from splitserve.rpc.worker_messages import NO_BLOCK, SEGMENT
 from splitserve.tensor.kernels.compiler import lock_compilation
@@ -34,6 +35,8 @@ _Function = TypeVar("_Function", bound=Callable[..., Any])
 _SEGMENT_BYTES, _RANGE_BYTES = SEGMENT.itemsize, KV_RANGE.itemsize
 _BLOCKS, _BYTES = numba.from_dtype(BLOCK)[::1], numba.typeof(b"")
 _INT, _VECTOR, _EXTENTS = numba.int64, numba.int32[::1], numba.int32[:, ::1]
+# Numba's cache sees only changes to this file, so an entry's name covers the imported constants.
+_IMPORTS_DIGEST = xxh3_64_hexdigest(repr((SEGMENT, KV_RANGE, NO_BLOCK)).encode())
 
 
 class Failure(enum.IntEnum):
@@ -46,6 +49,7 @@ def _compile(*parameters: Any) -> Callable[[_Function], _Function]:
     """Compile on import, so that no step waits for the compiler."""
 
     def compile_function(function: _Function) -> _Function:
+        function.__qualname__ = f"{function.__name__}_{_IMPORTS_DIGEST}"
         with lock_compilation(function):
             return cast(_Function, numba.njit(parameters, cache=True, boundscheck=True)(function))
 
