@@ -12,10 +12,12 @@ from splitserve.rpc.address import format_address
 from splitserve.rpc.frame import (
     MAX_BODY_SIZE,
     MAX_REQUEST_ID,
+    PREAMBLE,
     Envelope,
     FrameDecoder,
     FrameKind,
     ProtocolError,
+    VersionMismatchError,
     encode_frame,
 )
 
@@ -25,6 +27,7 @@ MAX_WRITE_BUFFER_SIZE = 2 * MAX_BODY_SIZE
 # The kernel drops a connection whose peer acknowledges nothing for this long. Reconnecting after
 # a partition is faster than waiting for TCP's exponential retransmission backoff.
 TCP_TIMEOUT_S = 4
+VERSION_REPLY_LINGER_S = 0.1
 
 _TCP_OPTIONS = {
     "TCP_NODELAY": 1,
@@ -148,6 +151,8 @@ class Connection(asyncio.BufferedProtocol):
                     self._call_handler(self._handler.handle_message, envelope)
                 elif (future := self._pending_replies.get(envelope.request_id)) is not None:
                     _resolve_reply(future, envelope)
+        except VersionMismatchError as error:
+            self._refuse_version(str(error))
         except ProtocolError as error:
             self._close_with_warning(str(error))
 
@@ -184,6 +189,15 @@ class Connection(asyncio.BufferedProtocol):
     def _close_with_warning(self, reason: str) -> None:
         logger.warning("closing the connection to %s: %s", self.peer_address, reason)
         self.close(reason)
+
+    def _refuse_version(self, reason: str) -> None:
+        """Send this node's version before closing, so that the peer can name the cause too."""
+        logger.warning("closing the connection to %s: %s", self.peer_address, reason)
+        self._mark_closed(reason)
+        if not self._transport.is_closing():
+            self._transport.pause_reading()
+            self._transport.write(PREAMBLE)
+        asyncio.get_running_loop().call_later(VERSION_REPLY_LINGER_S, self._transport.abort)
 
     def _mark_closed(self, reason: str) -> None:
         self.is_open = False

@@ -21,9 +21,9 @@ from xxhash import xxh3_64_intdigest
 
 MAGIC = b"\xf5S"  # 0xF5 is invalid in UTF-8, so no text protocol starts with it.
 PROTOCOL_VERSION = 1
+PREAMBLE = MAGIC + bytes([PROTOCOL_VERSION])  # Every version keeps this layout.
 MAX_BODY_SIZE = 64 * 2**20
 
-_PREAMBLE = MAGIC + bytes([PROTOCOL_VERSION])
 _FIELDS = struct.Struct("<3sBIIQIQ")
 _HEADER = struct.Struct(_FIELDS.format + "I")
 HEADER_SIZE = _HEADER.size
@@ -44,6 +44,10 @@ class ProtocolError(Exception):
     """The peer sent bytes that are not a valid frame. The stream cannot continue."""
 
 
+class VersionMismatchError(ProtocolError):
+    pass
+
+
 class Envelope(msgspec.Struct, gc=False):
     """A decoded frame."""
 
@@ -58,7 +62,7 @@ def encode_frame(kind: int, epoch: int, incarnation: int, request_id: int, body:
     if len(body) > MAX_BODY_SIZE:
         raise ValueError(f"frame body of {len(body)} bytes exceeds the limit of {MAX_BODY_SIZE}")
     fields = _FIELDS.pack(
-        _PREAMBLE, kind, len(body), epoch, incarnation, request_id, xxh3_64_intdigest(body)
+        PREAMBLE, kind, len(body), epoch, incarnation, request_id, xxh3_64_intdigest(body)
     )
     checksum = xxh3_64_intdigest(fields) & _UINT32_MASK
     return b"".join((fields, checksum.to_bytes(4, "little"), body))
@@ -110,7 +114,7 @@ class FrameDecoder:
         preamble, kind, body_size, epoch, incarnation, request_id, body_checksum, checksum = (
             _HEADER.unpack_from(buffer, start)
         )
-        if preamble != _PREAMBLE:
+        if preamble != PREAMBLE:
             _check_preamble(preamble)
         if xxh3_64_intdigest(buffer[start : start + _FIELDS.size]) & _UINT32_MASK != checksum:
             raise ProtocolError("corrupt frame: header checksum mismatch")
@@ -139,10 +143,10 @@ class FrameDecoder:
 
 def _check_preamble(data: bytes) -> None:
     """Raise unless `data`, of any length, can be the start of a frame of this version."""
-    if _PREAMBLE.startswith(data[: len(_PREAMBLE)]):
+    if PREAMBLE.startswith(data[: len(PREAMBLE)]):
         return
     if data.startswith(MAGIC):
-        raise ProtocolError(
+        raise VersionMismatchError(
             f"protocol version mismatch: the peer sent version {data[len(MAGIC)]}, "
             f"this node uses version {PROTOCOL_VERSION}"
         )
