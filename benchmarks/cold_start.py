@@ -72,7 +72,7 @@ def start_workers(stack, worker_count, options):
         port = reservations.reserve_free_port()
         routes.append(Route(reservations.sockets[port], node, target_port))
         addresses.append(f"127.0.0.1:{port}")
-    network = Network(worker_count + 1, routes, relay_count=max(count_cores() // 4, 1))
+    network = Network(worker_count + 1, routes, relay_cores=[None] * max(count_cores() // 4, 1))
     stack.callback(network.close)
     for node, process in enumerate(processes):
         network.set_process_group(node, process.pid)

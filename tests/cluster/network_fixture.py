@@ -28,7 +28,7 @@ class NetworkFixture(contextlib.ExitStack):
             Route(self._create_server(), node, server.getsockname()[1])
             for node, server in enumerate(self.servers)
         ]
-        self.network = Network(node_count, self.routes, relay_count)
+        self.network = Network(node_count, self.routes, relay_cores=[None] * relay_count)
         self.callback(self.network.close)
         self._channels = [self._start_owner(node) for node in range(node_count)]
 

@@ -13,7 +13,8 @@ import psutil
 import pytest
 
 from splitserve.cluster.faults import inject_fault
-from splitserve.cluster.handle import read_cluster_file, wait_for_cluster
+from splitserve.cluster.handle import wait_for_cluster
+from splitserve.cluster.manifest import read_manifest
 from splitserve.errors import UserError
 from splitserve.rpc.address import parse_address
 
@@ -53,7 +54,7 @@ def wait_until(condition):
 
 
 def get_node(directory, name):
-    return next(node for node in read_cluster_file(directory)["nodes"] if node["name"] == name)
+    return next(node for node in read_manifest(directory)["nodes"] if node["name"] == name)
 
 
 def is_alive(pid):
@@ -84,12 +85,12 @@ def directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("cluster") / ("x" * 120)
     with start_launcher(directory, "--shards", "2", "--spares", "1", "--api-key", "secret"):
         # A stand-in gateway reports healthy whether or not the other nodes listen yet.
-        wait_until(lambda: all(map(is_answering, read_cluster_file(directory)["nodes"])))
+        wait_until(lambda: all(map(is_answering, read_manifest(directory)["nodes"])))
         yield directory
 
 
 def test_cluster_file_describes_the_nodes(directory):
-    cluster = read_cluster_file(directory)
+    cluster = read_manifest(directory)
     assert (cluster["model"], cluster["api_key"]) == ("synthetic:demo", "secret")
     roles = [node["role"] for node in cluster["nodes"]]
     assert roles == 5 * ["worker"] + 2 * ["coordinator"] + 2 * ["gateway"] + 3 * ["log"]
@@ -178,15 +179,15 @@ def test_fault_requires_a_running_cluster(tmp_path):
 
 
 def test_second_launcher_is_refused(directory):
-    cluster = read_cluster_file(directory)
+    cluster = read_manifest(directory)
     assert "already running" in get_launcher_error(directory)
-    assert read_cluster_file(directory) == cluster
+    assert read_manifest(directory) == cluster
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL, None])
 def test_no_process_outlives_the_launcher_and_the_cluster_resumes(tmp_path, signal_number):
     with start_launcher(tmp_path, "--shards", "1") as launcher:
-        addresses = [node["address"] for node in read_cluster_file(tmp_path)["nodes"]]
+        addresses = [node["address"] for node in read_manifest(tmp_path)["nodes"]]
         inject_fault(tmp_path, "pause", "worker-0")
         inject_fault(tmp_path, "slow", "log-0")
         descendants = psutil.Process(launcher.pid).children(recursive=True)
@@ -197,7 +198,7 @@ def test_no_process_outlives_the_launcher_and_the_cluster_resumes(tmp_path, sign
         assert launcher.wait(30) == (-signal.SIGKILL if signal_number == signal.SIGKILL else 0)
         wait_until(lambda: not any(is_alive(process.pid) for process in descendants))
     with start_launcher(tmp_path):
-        assert [node["address"] for node in read_cluster_file(tmp_path)["nodes"]] == addresses
+        assert [node["address"] for node in read_manifest(tmp_path)["nodes"]] == addresses
 
 
 def test_start_up_failure_names_the_node_and_leaves_the_directory_usable(tmp_path):

@@ -14,7 +14,8 @@ import psutil
 from prometheus_client.parser import text_string_to_metric_families
 
 from splitserve.cluster.faults import inject_fault
-from splitserve.cluster.handle import read_cluster_file, start_cluster
+from splitserve.cluster.handle import start_cluster
+from splitserve.cluster.manifest import read_manifest
 from splitserve.cluster.ports import PortReservations
 from splitserve.rpc.address import parse_address
 
@@ -84,7 +85,7 @@ class Cluster:
     # Nodes
 
     def list_nodes(self, role=None):
-        nodes = read_cluster_file(self.directory)["nodes"]
+        nodes = read_manifest(self.directory)["nodes"]
         return {node["name"]: node for node in nodes if role in (None, node["role"])}
 
     def get_node_directory(self, name):

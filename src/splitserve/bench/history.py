@@ -20,9 +20,10 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from splitserve.errors import UserError
+from splitserve.errors import UserError, check_format_version
 
-SIGNATURE = b"splitserve history 2\n"  # Ends with the format version.
+FORMAT_VERSION = 2
+_SIGNATURE = b"splitserve history "  # The format version and a newline follow.
 TICKS_PER_SECOND = 10_000  # Arrival times are uint32 ticks, which last 119 hours.
 _TIME_FIELDS = ("time_s", "start_s", "end_s", "restored_s", "load_start_s", "load_end_s")
 
@@ -186,7 +187,7 @@ class HistoryWriter:
         self._start_time, self.unix_start_time = time.monotonic(), time.time()
         self._executor = ThreadPoolExecutor(max_workers=1)
         self._write_error: OSError | None = None
-        self._write_data(SIGNATURE)
+        self._write_data(b"%s%d\n" % (_SIGNATURE, FORMAT_VERSION))
 
     def get_time(self) -> float:
         return time.monotonic() - self._start_time
@@ -267,11 +268,15 @@ def _shift_times(record: Record, offset_s: float) -> None:
 def _read_file(path: Path) -> tuple[RunStart, list[AnyRecord]]:
     try:
         with path.open("rb") as file:
-            records = list(_read_records(file)) if file.read(len(SIGNATURE)) == SIGNATURE else []
+            if file.read(len(_SIGNATURE)) != _SIGNATURE:
+                raise UserError(f"{path} is not a history file of `splitserve bench`")
+            version = file.readline(16).decode(errors="replace").strip()
+            check_format_version(path, version, FORMAT_VERSION)
+            records = list(_read_records(file))
     except (OSError, msgspec.DecodeError) as error:
         raise UserError(f"cannot read history file {path}: {error}") from error
     if not records or not isinstance(records[0], RunStart):
-        raise UserError(f"{path} is not a history file of this version of `splitserve bench`")
+        raise UserError(f"history file {path} lacks its RunStart record")
     return records[0], records[1:]
 
 

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from splitserve.cluster.faults import inject_fault
-from splitserve.cluster.handle import read_cluster_file
+from splitserve.cluster.manifest import read_manifest
 from splitserve.errors import UserError
 
 QUERY_TIMEOUT_S = 5.0
@@ -62,7 +62,7 @@ class Target:
 
 def load_local_target(directory: Path) -> Target:
     try:
-        cluster = read_cluster_file(directory)
+        cluster = read_manifest(directory)
     except OSError as error:
         raise UserError(f"no cluster is running in {directory}: {error.strerror}") from error
     nodes_by_role: dict[str, list[str]] = {}

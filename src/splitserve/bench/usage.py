@@ -12,7 +12,7 @@ from splitserve.bench.history import CounterSample, HistoryWriter, ProcessSample
 from splitserve.bench.monitor import Monitor
 from splitserve.bench.target import Target
 from splitserve.cluster.faults import fetch_sent_bytes
-from splitserve.cluster.handle import read_cluster_file
+from splitserve.cluster.manifest import read_manifest
 from splitserve.cluster.socket_owner import list_processes
 from splitserve.errors import UserError
 
@@ -61,7 +61,7 @@ def _parse_counters(body: bytes) -> dict[str, float]:
 
 
 def _sample_nodes(directory: Path, time_s: float) -> list[CounterSample | ProcessSample]:
-    nodes, sent_bytes = read_cluster_file(directory)["nodes"], fetch_sent_bytes(directory)
+    nodes, sent_bytes = read_manifest(directory)["nodes"], fetch_sent_bytes(directory)
     link_bytes = sum(sent_bytes[node["name"]] for node in nodes if node["role"] == "worker")
     samples = {
         node["pid"]: ProcessSample(time_s, node["name"], node["role"], node["pid"], 0, 0.0)

@@ -6,8 +6,10 @@ separate machines never do.
 
 import contextlib
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
+
+from splitserve.cluster.topology import Topology
 
 _WORKERS_PER_RELAY = 4
 _MIN_SHARED_CORES = 4
@@ -16,21 +18,26 @@ _MIN_SHARED_CORES = 4
 @dataclass(frozen=True)
 class CorePlan:
     shared: list[int]  # For every process that has no cores of its own.
+    relays: Sequence[int | None]  # The core of each relay, or None if it shares.
     workers: dict[str, list[int]] = field(default_factory=dict)
-    relays: list[int] = field(default_factory=list)  # One each.
 
 
-def plan_cores(cores: list[int], worker_names: list[str], thread_count: int) -> CorePlan:
-    """Divide `cores`, or share all of them if they are too few."""
-    relay_start = len(worker_names) * thread_count
-    shared_start = relay_start + max(len(worker_names) // _WORKERS_PER_RELAY, 1)
-    if len(cores) < shared_start + _MIN_SHARED_CORES:
-        return CorePlan(cores)
-    workers = {
-        name: cores[index * thread_count : (index + 1) * thread_count]
-        for index, name in enumerate(worker_names)
-    }
-    return CorePlan(cores[shared_start:], workers, cores[relay_start:shared_start])
+def plan_cores(topology: Topology, cores: list[int]) -> CorePlan:
+    """Divide `cores` only for capped links, so that other clusters can share a machine."""
+    is_capped = bool(topology.settings.link_bits_per_second)
+    workers, thread_count = topology.get_nodes("worker"), topology.settings.threads
+    relay_start = len(workers) * thread_count
+    shared_start = relay_start + max(len(workers) // _WORKERS_PER_RELAY, 1)
+    if is_capped and len(cores) >= shared_start + _MIN_SHARED_CORES:
+        worker_cores = {
+            worker.name: cores[index * thread_count : (index + 1) * thread_count]
+            for index, worker in enumerate(workers)
+        }
+        return CorePlan(cores[shared_start:], cores[relay_start:shared_start], worker_cores)
+    # Queueing inside a relay would distort the timing of capped links, so they get more relays.
+    cores_per_relay = 4 if is_capped else 8
+    relay_count = min(max(len(cores) // cores_per_relay, 1), len(topology.nodes))
+    return CorePlan(cores, [None] * relay_count)
 
 
 @contextlib.contextmanager

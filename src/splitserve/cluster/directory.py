@@ -13,8 +13,8 @@ import msgspec
 from splitserve.cluster.paths import ClusterPaths
 from splitserve.cluster.ports import PortReservations
 from splitserve.cluster.settings import ClusterOptions, adjust_settings, resolve_settings
-from splitserve.cluster.topology import Topology, create_topology
-from splitserve.errors import UserError
+from splitserve.cluster.topology import FORMAT_VERSION, Topology, create_topology
+from splitserve.errors import UserError, check_format_version
 from splitserve.rpc.tls import create_credentials
 
 # The watchdog of a killed launcher holds the lock until it has killed the nodes.
@@ -44,8 +44,8 @@ def prepare_directory(
     paths: ClusterPaths, options: ClusterOptions, reservations: PortReservations
 ) -> Topology:
     """Return the stored topology or a new one, with its ports reserved."""
-    topology = _load_topology(paths)
-    paths.cluster_file.unlink(missing_ok=True)
+    topology = load_topology(paths)
+    paths.manifest_file.unlink(missing_ok=True)
     paths.control_socket.unlink(missing_ok=True)
     if topology and topology.has_served:
         topology.settings = adjust_settings(options, topology.settings, paths.root)
@@ -83,13 +83,16 @@ def _sync_path(path: Path) -> None:
         os.close(descriptor)
 
 
-def _load_topology(paths: ClusterPaths) -> Topology | None:
+def load_topology(paths: ClusterPaths) -> Topology | None:
+    """Return None if the directory has no cluster."""
     if paths.topology_file.exists():
         try:
-            return msgspec.json.decode(paths.topology_file.read_bytes(), type=Topology)
+            fields = msgspec.json.decode(paths.topology_file.read_bytes(), type=dict[str, object])
+            check_format_version(paths.topology_file, fields.get("format_version"), FORMAT_VERSION)
+            return msgspec.convert(fields, Topology)
         except msgspec.DecodeError as error:
             raise UserError(f"cannot read {paths.topology_file}: {error}") from error
-    for path in (paths.nodes, paths.logs, paths.credentials, paths.cluster_file):
+    for path in (paths.nodes, paths.logs, paths.credentials, paths.manifest_file):
         if path.exists():
             raise UserError(
                 f"--dir {paths.root} contains {path.name} but no {paths.topology_file.name}; "

@@ -1,7 +1,6 @@
 """Runs a local cluster as a child process, for tests, benchmarks and the demo."""
 
 import contextlib
-import json
 import subprocess
 import sys
 import time
@@ -9,15 +8,10 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from splitserve.cluster.paths import ClusterPaths
+from splitserve.cluster.manifest import read_manifest
 from splitserve.errors import UserError
 
 _STARTUP_TIMEOUT_S = 900
-
-
-def read_cluster_file(directory: Path) -> dict[str, Any]:
-    """Return the current contents of cluster.json. A restart changes a node's `pid`."""
-    return dict(json.loads(ClusterPaths(directory).cluster_file.read_bytes()))
 
 
 @contextlib.contextmanager
@@ -36,7 +30,7 @@ def wait_for_cluster(directory: Path, launcher: subprocess.Popen[bytes]) -> dict
     deadline = time.monotonic() + _STARTUP_TIMEOUT_S
     while launcher.poll() is None:
         with contextlib.suppress(FileNotFoundError):
-            cluster = read_cluster_file(directory)
+            cluster = read_manifest(directory)
             if cluster["launcher_pid"] == launcher.pid:  # Otherwise a killed launcher left it.
                 return cluster
         if time.monotonic() > deadline:

@@ -18,11 +18,11 @@ from splitserve.cluster.acceptor import Route
 from splitserve.cluster.affinity import CorePlan, plan_cores, use_cores
 from splitserve.cluster.directory import lock_directory, prepare_directory, write_json
 from splitserve.cluster.injector import FaultInjector
+from splitserve.cluster.manifest import build_manifest
 from splitserve.cluster.network import Network
 from splitserve.cluster.paths import ClusterPaths
 from splitserve.cluster.ports import PortReservations
 from splitserve.cluster.processes import ProcessTable, wait_for_exit
-from splitserve.cluster.profiles import count_cores
 from splitserve.cluster.settings import ClusterOptions
 from splitserve.cluster.topology import Role, Topology, build_command, build_environment
 from splitserve.errors import UserError
@@ -43,16 +43,20 @@ _WARM_UP_CODE = (
 
 class Launcher:
     def __init__(
-        self, paths: ClusterPaths, topology: Topology, processes: ProcessTable, network: Network
+        self,
+        paths: ClusterPaths,
+        topology: Topology,
+        cores: CorePlan,
+        processes: ProcessTable,
+        network: Network,
     ) -> None:
         self._paths = paths
         self._topology = topology
         self._processes = processes
         self._network = network
-        self._cores = _plan_cores(topology)
+        self._cores = cores
         self._indices = {node.name: index for index, node in enumerate(topology.nodes)}
         self._pids: dict[str, int] = {}  # A node that has exited keeps its last pid.
-        self._api_key = next(iter(topology.settings.api_key or []), None)
 
     async def run_cluster(self) -> NoReturn:
         await self._start_nodes()
@@ -66,7 +70,7 @@ class Launcher:
         with self._paths.open_control_address() as address:
             server = await asyncio.start_unix_server(injector.serve_client, address)
             try:
-                self._write_cluster_file()
+                self._write_manifest()
                 logger.info("serving at %s", " and ".join(self._topology.get_gateway_urls()))
                 while True:
                     await asyncio.sleep(_POLL_INTERVAL_S)
@@ -74,7 +78,7 @@ class Launcher:
                     self._reap_nodes()
             finally:
                 server.close()
-                self._paths.cluster_file.unlink(missing_ok=True)
+                self._paths.manifest_file.unlink(missing_ok=True)
                 self._paths.control_socket.unlink(missing_ok=True)
 
     def start_node(self, name: str) -> None:
@@ -85,7 +89,7 @@ class Launcher:
         self._pids[name] = self._start_process(name, command)
         self._network.set_process_group(index, self._pids[name])
         if is_restart:
-            self._write_cluster_file()
+            self._write_manifest()
 
     async def kill_node(self, name: str) -> None:
         self._processes.send_signal(name, signal.SIGKILL)
@@ -135,7 +139,8 @@ class Launcher:
         topology = self._topology
         # A resumed cluster may have lost a disk, and must serve while it restores redundancy.
         expected_states = {"healthy", "degraded"} if topology.has_served else {"healthy"}
-        headers = {"Authorization": f"Bearer {self._api_key}"} if self._api_key else {}
+        api_keys = topology.settings.api_key
+        headers = {"Authorization": f"Bearer {api_keys[0]}"} if api_keys else {}
         timeout = aiohttp.ClientTimeout(total=_STATUS_TIMEOUT_S)
         progress = _ProgressLog()
         async with aiohttp.ClientSession(headers=headers, timeout=timeout) as http:
@@ -157,29 +162,9 @@ class Launcher:
             self._network.set_process_group(self._indices[name], 0)
             logger.warning("%s exited with code %d", name, exit_code)
 
-    def _write_cluster_file(self) -> None:
-        nodes = [
-            {
-                "name": node.name,
-                "role": node.role,
-                "pid": self._pids[node.name],
-                "address": node.address,
-                "directory": str(self._paths.nodes / node.name),
-                "log_file": str(self._paths.get_log_file(node.name)),
-            }
-            for node in self._topology.nodes
-        ]
-        contents = {
-            "format_version": 1,
-            "launcher_pid": os.getpid(),
-            "model": self._topology.settings.model,
-            "api_key": self._api_key,
-            "api_keys": self._topology.settings.api_key or [],
-            "gateways": self._topology.get_gateway_urls(),
-            "credentials": str(self._paths.credentials),
-            "nodes": nodes,
-        }
-        write_json(self._paths.cluster_file, contents, durable=False)
+    def _write_manifest(self) -> None:
+        manifest = build_manifest(self._paths, self._topology, self._pids)
+        write_json(self._paths.manifest_file, manifest, durable=False)
 
 
 class _ProgressLog:
@@ -204,35 +189,22 @@ def open_launcher(directory: Path, options: ClusterOptions) -> Iterator[Launcher
     ):
         topology = prepare_directory(paths, options, reservations)
         find_etcd()  # Installs etcd once, before three log nodes need it.
+        cores = plan_cores(topology, sorted(os.sched_getaffinity(0)))
         with (
-            contextlib.closing(_start_network(topology, reservations)) as network,
+            contextlib.closing(_start_network(topology, cores, reservations)) as network,
             contextlib.closing(ProcessTable(lock_descriptor)) as processes,
         ):
-            yield Launcher(paths, topology, processes, network)
+            yield Launcher(paths, topology, cores, processes, network)
 
 
-def _plan_cores(topology: Topology) -> CorePlan:
-    """Divide the cores only for capped links, so that other clusters can share a machine."""
-    cores, settings = sorted(os.sched_getaffinity(0)), topology.settings
-    if not settings.link_bits_per_second:
-        return CorePlan(cores)
-    worker_names = [node.name for node in topology.get_nodes("worker")]
-    return plan_cores(cores, worker_names, settings.threads)
-
-
-def _start_network(topology: Topology, reservations: PortReservations) -> Network:
+def _start_network(topology: Topology, cores: CorePlan, reservations: PortReservations) -> Network:
     routes = [
         Route(reservations.sockets[port.advertised], index, port.listen)
         for index, node in enumerate(topology.nodes)
         for port in node.ports
         if port.advertised != port.listen
     ]
-    if relay_cores := _plan_cores(topology).relays:
-        return Network(len(topology.nodes), routes, len(relay_cores), relay_cores)
-    # Queueing inside a relay would distort the timing of capped links, so they get more relays.
-    cores_per_relay = 4 if topology.settings.link_bits_per_second else 8
-    relay_count = min(max(count_cores() // cores_per_relay, 1), len(topology.nodes))
-    return Network(len(topology.nodes), routes, relay_count)
+    return Network(len(topology.nodes), routes, cores.relays)
 
 
 async def _fetch_status(http: aiohttp.ClientSession, gateway_url: str) -> dict[str, Any]:

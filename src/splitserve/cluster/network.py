@@ -18,17 +18,13 @@ _LISTEN_BACKLOG = 1024
 
 
 class Network:
-    """The proxy is one acceptor process and `relay_count` relay processes.
+    """The proxy is one acceptor process, and one relay process per entry of `relay_cores`.
 
-    A relay with its own core in `relay_cores` polls while it holds data, and so delivers on time.
+    A relay whose entry is not None polls on that core while it holds data, and so delivers on time.
     """
 
     def __init__(
-        self,
-        node_count: int,
-        routes: Sequence[Route],
-        relay_count: int,
-        relay_cores: Sequence[int] = (),
+        self, node_count: int, routes: Sequence[Route], relay_cores: Sequence[int | None]
     ) -> None:
         self._node_count = node_count
         # Python builds for an old glibc, such as conda's, have no `os.memfd_create`.
@@ -37,10 +33,7 @@ class Network:
         self._channels: dict[subprocess.Popen[bytes], socket.socket] = {}
         for route in routes:
             route.listener.listen(_LISTEN_BACKLOG)
-        is_polling = bool(relay_cores)
-        relays = [self._start_process("relay", [is_polling]).fileno() for _ in range(relay_count)]
-        for process, core in zip(self._channels, relay_cores, strict=False):
-            os.sched_setaffinity(process.pid, [core])
+        relays = [self._start_relay(core).fileno() for core in relay_cores]
         listeners = [route.listener.fileno() for route in routes]
         rows = [(route.listener.fileno(), route.node, route.target_port) for route in routes]
         self._start_process("acceptor", arguments=[relays, rows], descriptors=relays + listeners)
@@ -81,10 +74,16 @@ class Network:
             channel.close()
         os.close(self._links.descriptor)
 
+    def _start_relay(self, core: int | None) -> socket.socket:
+        process = self._start_process("relay", arguments=[core is not None])
+        if core is not None:
+            os.sched_setaffinity(process.pid, [core])
+        return self._channels[process]
+
     def _start_process(
-        self, module: str, arguments: Sequence[object] = (), descriptors: Sequence[int] = ()
-    ) -> socket.socket:
-        """Return the channel to the new process, which exits when that channel closes."""
+        self, module: str, arguments: Sequence[object], descriptors: Sequence[int] = ()
+    ) -> subprocess.Popen[bytes]:
+        """The new process exits when its channel closes."""
         configuration = json.dumps([self._links.descriptor, self._node_count, *arguments])
         channel, child_channel = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with child_channel:
@@ -98,7 +97,7 @@ class Network:
         _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.prlimit(process.pid, resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
         self._channels[process] = channel
-        return channel
+        return process
 
     def _notify_processes(self) -> None:
         for channel in self._channels.values():

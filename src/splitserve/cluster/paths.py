@@ -9,7 +9,7 @@ from pathlib import Path
 class ClusterPaths:
     def __init__(self, directory: Path) -> None:
         self.root = directory.resolve()
-        self.cluster_file = self.root / "cluster.json"
+        self.manifest_file = self.root / "cluster.json"
         self.topology_file = self.root / "topology.json"
         self.control_socket = self.root / "control.sock"
         self.credentials = self.root / "credentials"

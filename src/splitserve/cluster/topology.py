@@ -11,6 +11,7 @@ from splitserve.cluster.settings import ClusterSettings
 
 Role = Literal["worker", "coordinator", "gateway", "log"]
 
+FORMAT_VERSION = 1
 _COORDINATOR_COUNT = 2
 _LOG_COUNT = 3
 
@@ -36,7 +37,7 @@ class Topology(msgspec.Struct):
     settings: ClusterSettings
     nodes: list[Node]
     has_served: bool = False  # Until then the log is empty, and a new start may discard it.
-    format_version: Literal[1] = 1
+    format_version: int = FORMAT_VERSION
 
     def get_nodes(self, role: Role) -> list[Node]:
         return [node for node in self.nodes if node.role == role]
