@@ -1,15 +1,11 @@
 import random
-import shutil
-from pathlib import Path
 
 import pytest
-from blake3 import blake3
 from msgspec.structs import replace
 
 from splitserve.rpc.worker_messages import BlockHeader
 from splitserve.tensor.device import KvLayout
 from splitserve.worker import checkpoint_file
-from splitserve.worker.blob_store import BlobStore
 from splitserve.worker.checkpoint_file import CHECKPOINT_PATH, CheckpointStore
 from tests.worker.core_harness import create_chain
 from tests.worker.stored_blocks import (
@@ -22,8 +18,6 @@ from tests.worker.stored_blocks import (
 
 LAYOUT = KvLayout(block_count=4, block_size=16, layer_count=2, head_count=1, head_size=8)
 BLOCKS = create_blocks(create_chain([0, 2, 3]), LAYOUT)
-SAMPLE_DIRECTORY = Path(__file__).with_name("format_v1")  # Has `BLOCKS` and `SAMPLE_BLOB`.
-SAMPLE_BLOB = b"A blob in the first format of the weight cache.\n"
 SECTOR_BYTES = 512
 
 
@@ -31,12 +25,6 @@ SECTOR_BYTES = 512
 def path(tmp_path):
     write_checkpoint(tmp_path, LAYOUT, BLOCKS)
     return tmp_path / CHECKPOINT_PATH
-
-
-def test_directory_of_format_version_1_is_readable(tmp_path):
-    shutil.copytree(SAMPLE_DIRECTORY, tmp_path, dirs_exist_ok=True)
-    assert read_checkpoint(tmp_path, LAYOUT) == BLOCKS
-    assert BlobStore(tmp_path, 1000).load_blob(blake3(SAMPLE_BLOB).hexdigest()) == SAMPLE_BLOB
 
 
 def test_file_is_private_and_has_one_slot_per_block(tmp_path, path):

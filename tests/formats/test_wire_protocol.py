@@ -1,0 +1,55 @@
+"""The sample frames decode, and both nodes of a mixed-version pair name the cause."""
+
+import asyncio
+import contextlib
+import subprocess
+import sys
+
+import pytest
+
+from splitserve.rpc.connection import RepliesOnly
+from splitserve.rpc.endpoint import Endpoint
+from splitserve.rpc.frame import PROTOCOL_VERSION, FrameDecoder
+from splitserve.rpc.tls import create_credentials
+from splitserve.rpc.worker_messages import FromWorker, Hello
+from splitserve.worker.peer_messages import ToWorker
+from tests.formats.contents import ENVELOPES, SAMPLE_DIRECTORY
+
+OTHER_RELEASE_CODE = """
+from splitserve.rpc import frame
+frame.PROTOCOL_VERSION, frame.PREAMBLE = 99, frame.MAGIC + bytes([99])
+from splitserve.cli.main import main
+main()
+"""
+
+
+@contextlib.contextmanager
+def start_worker_of_other_release(*arguments):
+    command = [sys.executable, "-c", OTHER_RELEASE_CODE, "worker", "--port=0", "--threads=1"]
+    with subprocess.Popen([*command, *arguments], stderr=subprocess.PIPE, text=True) as process:
+        try:
+            yield process.stderr
+        finally:
+            process.kill()
+
+
+def test_sample_frames_decode():
+    data, decoder = (SAMPLE_DIRECTORY / "frames-v1").read_bytes(), FrameDecoder(ToWorker)
+    decoder.get_buffer()[: len(data)] = data
+    decoder.commit_bytes(len(data))
+    assert list(iter(decoder.decode_frame, None)) == ENVELOPES
+
+
+@pytest.mark.parametrize("has_tls", [False, True])
+async def test_both_nodes_report_a_version_mismatch(tmp_path, has_tls):
+    arguments, credentials = [f"--dir={tmp_path}"], None
+    if has_tls:
+        credentials = create_credentials(tmp_path / "credentials")
+        arguments.append(f"--credentials={credentials.directory}")
+    with start_worker_of_other_release(*arguments) as log_lines:
+        address = next(line for line in log_lines if "listening on" in line).split()[-1]
+        connection = await Endpoint(FromWorker, credentials).connect(address, RepliesOnly())
+        with pytest.raises(ConnectionError, match="version mismatch: the peer sent version 99"):
+            await connection.send_request(Hello("cluster", term=1))
+        await asyncio.wait_for(connection.wait_closed(), 30)
+        assert f"sent version {PROTOCOL_VERSION}, this node uses version 99" in next(log_lines)
