@@ -9,8 +9,8 @@ from splitserve.errors import UserError
 
 DOCUMENT = """
 model = "synthetic:tiny"
-credentials = "credentials"
 [worker]
+credentials = "credentials"
 memory = "16 GiB"
 threads = 2
 [worker.nodes]
@@ -66,7 +66,7 @@ def test_file_supplies_options(parse_command, document, command_line, expected):
 
 
 def test_paths_are_relative_to_the_file(parse_command, tmp_path):
-    assert Path(parse_command("log")["credentials"]) == tmp_path / "credentials"
+    assert Path(parse_command("worker --name a")["credentials"]) == tmp_path / "credentials"
 
 
 def test_flag_overrides_variable_which_overrides_file(parse_command, monkeypatch):

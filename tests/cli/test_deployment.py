@@ -13,7 +13,10 @@ from tests.system.harness import SPLITSERVE, run_command, start_process, wait_un
 ROLES = ("worker", "log", "coordinator", "gateway")
 DOCUMENT = """
 model = "synthetic:tiny"
-credentials = "credentials"
+worker.credentials = "credentials/worker"
+log.credentials = "credentials/log"
+coordinator.credentials = "credentials/coordinator"
+gateway.credentials = "credentials/gateway"
 worker.nodes.w = {{ address = "127.0.0.1:{worker}", dir = "w", memory = "64 MiB", threads = 1 }}
 log.nodes.l = {{ address = "127.0.0.1:{log}", dir = "l", peer-port = {peer} }}
 coordinator.replicas = 0

@@ -18,7 +18,7 @@ from splitserve.rpc.address import format_address, is_loopback, parse_address, p
 
 ROLES = ("worker", "log", "coordinator", "gateway")
 
-_SHARED_KEYS = ("model", "credentials")
+_SHARED_KEYS = ("model",)
 _REFUSED_KEYS = {
     "name": "a node's name is its key in the role's `nodes` table",
     "api-key": "every host has this file; use api-key-file or SPLITSERVE_API_KEYS",

@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from splitserve.cli.options import parse_list
-from splitserve.rpc.tls import create_credentials
+from splitserve.rpc.tls import create_role_credentials
 
 app = typer.Typer(help="Manage the credentials for mutual TLS between nodes.", no_args_is_help=True)
 
@@ -21,6 +21,6 @@ def write_credentials(
         ),
     ] = None,
 ) -> None:
-    """Create a cluster's credentials. Existing files are never overwritten."""
-    create_credentials(directory, parse_list(",".join(hosts or [])))
-    typer.echo(f"Created {directory}. Copy it to every node and pass it as --credentials.")
+    """Create each role's credentials in DIR/ROLE. Existing files are never overwritten."""
+    create_role_credentials(directory, parse_list(",".join(hosts or [])))
+    typer.echo(f"Created {directory}. Give each node only {directory / 'ROLE'}, as --credentials.")

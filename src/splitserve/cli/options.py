@@ -30,7 +30,7 @@ CredentialsOption = Annotated[
         "--credentials",
         metavar="DIR",
         envvar="SPLITSERVE_CREDENTIALS",
-        help="Directory written by `splitserve credentials create`. Enables mutual TLS.",
+        help="This role's directory from `splitserve credentials create`. Enables mutual TLS.",
     ),
 ]
 ModelOption = Annotated[
