@@ -9,7 +9,7 @@ of nodes, etcd included. Both must be imposed from outside the nodes and without
 missing from the test kernel, so the emulator is a TCP proxy. A token crosses it seven times, and each
 0.5 ms that it adds per hop costs about a tenth of the token rate.
 
-`python -m tests.cluster.measure_network N` runs twelve stand-in workers for 3 s. Each second they send
+`python -m benchmarks.link_emulation N` runs twelve stand-in workers for 3 s. Each second they send
 2,600 activations of 8 kB, as many KV frames of 3 kB and 5,200 small frames. It replays the send times
 through an ideal switch and reports how much later each activation arrived. That includes the sender's
 system call and the receiver's wake-up, which a direct connection has too.

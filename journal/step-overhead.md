@@ -22,7 +22,7 @@ At first the device thread slept until the deadline and then woke the event loop
 loop 250 µs early, and the loop spins through what is left. This makes the emulation more exact; it
 does nothing for a real device.
 
-`python -m tests.worker.measure_overhead`: three alternating runs on an otherwise idle 32-core AMD
+`python -m benchmarks.step_overhead`: three alternating runs on an otherwise idle 32-core AMD
 EPYC VM, with TLS and one replica, in µs. Round trips include the Python client and both directions.
 
 | | Wake at the deadline | Wake early |

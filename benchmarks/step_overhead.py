@@ -1,6 +1,6 @@
 """Measures a worker's time per step beyond the emulated step time, and its blob transfer rate.
 
-Run `python -m tests.worker.measure_overhead`. A step is 12 rows on 30-block chains of a middle
+Run `python -m benchmarks.step_overhead`. A step is 12 rows on 30-block chains of a middle
 `roverlake` shard, with TLS and one replica.
 """
 

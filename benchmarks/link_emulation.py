@@ -1,4 +1,4 @@
-"""Compares the proxy with an ideal switch: `python -m tests.cluster.measure_network RELAYS`."""
+"""Compares the proxy with an ideal switch: `python -m benchmarks.link_emulation RELAYS`."""
 
 import multiprocessing
 import random
