@@ -23,6 +23,17 @@ CONTEXT_LENGTH = 128
 PROMISED_STALL_S = 10
 
 
+def choose_sampling(rng):
+    temperature, seed = rng.choice([0, 1]), rng.getrandbits(32)
+    return SamplingParams(
+        temperature=temperature,
+        seed=seed,
+        frequency_penalty=0.5 if seed % 3 == 0 else 0.0,
+        logit_bias=((1, 2.0),) if seed % 5 == 0 else (),
+        top_logprobs=0 if seed % 4 == 0 else 2 if seed % 7 == 0 else None,
+    )
+
+
 class SimulatedClient(Process):
     def __init__(self, world, index):
         super().__init__(world.engine, f"client-{index}")
@@ -113,7 +124,7 @@ class SimulatedClient(Process):
             session_id=f"{self.name}.{next(self._numbers)}",
             tenant=f"tenant-{self._index % 2}",
             prompt=array("i", self._history).tobytes(),
-            sampling=SamplingParams(temperature=rng.choice([0, 1]), seed=rng.getrandbits(32)),
+            sampling=choose_sampling(rng),
             max_tokens=rng.randint(1, 40),
             stop_token_ids=rng.choice([(), (), (0,)]),
             metadata=b"",

@@ -7,6 +7,7 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from splitserve.tensor.device import KvLayout
+from splitserve.tensor.sampling import HEADER_BYTES, join_records
 
 VOCAB_SIZE = 16  # Small, so that unrelated sequences often share part of a block.
 BLOCK_SIZE = 8
@@ -25,7 +26,14 @@ def attend_to_context(context, hidden_state):
 
 
 def sample_token(hidden_state, sampling):
-    return xxh3_64_intdigest(sampling, seed=hidden_state) % VOCAB_SIZE
+    """Like the real sampler, this depends on the record's token ids but not on their order."""
+    canonical = sampling[:HEADER_BYTES] + bytes(sorted(sampling[HEADER_BYTES:]))
+    return xxh3_64_intdigest(canonical, seed=hidden_state) % VOCAB_SIZE
+
+
+def compute_logprobs(token_id, position, size):
+    """Return `size` bytes for the token that the row at `position` yields."""
+    return (struct.pack("<fi", -position, token_id) * size)[:size]
 
 
 def generate_reference(request, shard_count):
@@ -36,7 +44,10 @@ def generate_reference(request, shard_count):
             context.append(compute_kv(shard, position, hidden_state))
             hidden_state = attend_to_context(context.tobytes(), hidden_state)
         if position == len(tokens) - 1:
-            generated.append(sample_token(hidden_state, request.sampling.encode()))
+            record = request.sampling.encode(array("i", request.prompt))
+            if request.sampling.has_penalties:
+                record += array("i", generated).tobytes()
+            generated.append(sample_token(hidden_state, record))
             if len(generated) < request.max_tokens and generated[-1] not in request.stop_token_ids:
                 tokens.append(generated[-1])
     return generated
@@ -71,5 +82,9 @@ class HashDevice:
         ]
         if not is_last:
             return array("Q", outputs).tobytes()
-        sampled = zip(batch.output_rows, batch.sampling, strict=True)
-        return array("i", [sample_token(outputs[row], params) for row, params in sampled]).tobytes()
+        token_ids, logprobs = array("i"), b""
+        for row, record in zip(batch.output_rows, batch.sampling, strict=True):
+            token_ids.append(sample_token(outputs[row], record))
+            size = join_records([record], VOCAB_SIZE).logprob_bytes
+            logprobs += compute_logprobs(token_ids[-1], batch.positions[row], size)
+        return token_ids.tobytes() + logprobs

@@ -24,6 +24,7 @@ from splitserve.worker.membership import Origin
 
 LAYOUT = KvLayout(block_count=16, block_size=4, layer_count=1, head_count=1, head_size=2)
 HASH_SIZE = 8
+OUTPUT_SIZE = 4  # That of a token id.
 
 
 def create_chain(blocks, first_generation=1, parent=None):
@@ -64,11 +65,15 @@ def compute_kv(earlier_kv, token):
     return xxh3_64_digest(b"".join(earlier_kv), seed=int(token))
 
 
-def compute_reference(tokens):
+def compute_reference_kv(tokens):
     kv = []
     for token in tokens:
         kv.append(compute_kv(kv, token))
     return kv
+
+
+def compute_reference(tokens):
+    return [kv[:OUTPUT_SIZE] for kv in compute_reference_kv(tokens)]
 
 
 class FakeDevice:
@@ -93,7 +98,7 @@ class FakeDevice:
             if batch.write_mask[row]:
                 depth, offset = divmod(position, self.pool.shape[1])
                 hashes[blocks[depth], offset] = list(outputs[row])
-        return b"".join(outputs[row] for row in batch.output_rows)
+        return b"".join(outputs[row][:OUTPUT_SIZE] for row in batch.output_rows)
 
 
 class FakeWorker:

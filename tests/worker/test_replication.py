@@ -18,6 +18,7 @@ from tests.worker.core_harness import (
     LAYOUT,
     FakeNetwork,
     compute_reference,
+    compute_reference_kv,
     create_chain,
     create_step,
     list_keys,
@@ -133,7 +134,7 @@ class RandomCoordinator:
         parent = shared_chain[-1] if shared_chain else None
         chain = shared_chain + create_chain(blocks, next(self.generations), parent)
         tokens = shared_tokens + self.generator.choices(range(1000), k=12 - len(shared_tokens))
-        kv = compute_reference(tokens)
+        kv = compute_reference_kv(tokens)
         for depth, header in enumerate(chain):
             self.expected_kv[header.generation] = kv[4 * depth : 4 * depth + 4]
         self.sequences = [*self.sequences[-2:], (chain, tokens)]

@@ -152,7 +152,7 @@ class ReplicaGroup:
 
     def handle_rejection(self, worker_id: int, rejection: StepRejected) -> None:
         if self._is_outstanding(worker_id, rejection):
-            if not rejection.block_states:  # Not a wrong hint, so a retry would fail too.
+            if not (rejection.block_states or rejection.is_record_unknown):  # A retry would fail.
                 logger.warning(
                     "%s failed a step: %s", self.replicas[worker_id].name, rejection.reason
                 )
@@ -214,6 +214,7 @@ class ReplicaGroup:
             outcome = compare_output(sequence, output, lane_count, self.defects)
         if outcome is Outcome.AGREED:
             sequence.tokens.append(output.token_id)
+            sequence.last_logprobs = output.logprobs
             if sequence.finish_reason is None:
                 self.blocks.extend_sequence(sequence)
                 self.scheduler.continue_sequence(sequence)

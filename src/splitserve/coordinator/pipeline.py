@@ -33,6 +33,8 @@ class Cursor:
     priority: float = 0.0
     reviewed_at: float = 0.0
     leader: Cursor | None = None  # It is computing blocks that this sequence shares.
+    sampling_key: int | None = None  # Of the last `SamplingDelta` sent along the route,
+    sampling_token_count: int = 0  # and the sequence's length at that time.
 
     @property
     def pending_count(self) -> int:

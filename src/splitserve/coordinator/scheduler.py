@@ -26,6 +26,7 @@ from splitserve.coordinator.pipeline import (
 from splitserve.coordinator.pipeline_depth import PipelineDepth
 from splitserve.coordinator.replication import Replication
 from splitserve.coordinator.router import Router
+from splitserve.coordinator.sampling_encoder import encode_sampling_delta
 from splitserve.coordinator.sequence import Output, Sequence
 from splitserve.coordinator.validation import InvalidMessageError
 from splitserve.rpc.worker_messages import SEGMENT, Step, StepResult, pack_records
@@ -38,6 +39,7 @@ class IssuedStep:
     message: Step
     pipeline: Pipeline
     chunks: list[Chunk]
+    logprob_sizes: dict[int, int]  # By output index, for the outputs that have log probabilities.
 
 
 class Scheduler:
@@ -129,12 +131,16 @@ class Scheduler:
         token_ids, trace = array("i", result.outputs), array("Q", result.trace or b"")
         if len(token_ids) != len(chunks):
             raise InvalidMessageError(f"{len(token_ids)} outputs, expected {len(chunks)}")
+        logprobs = _split_logprobs(result.logprobs or b"", self.steps[result.step_id].logprob_sizes)
         step = self._retire_step(result.step_id, has_result=True).message
         self._inventory.apply_step(step.route, step.segments)
         for index, (cursor, _, end, _) in enumerate(chunks):
             if cursor.sequence in self.cursors and end == len(cursor.sequence.tokens):
                 digests = tuple(trace[index :: len(chunks)])
-                yield cursor.sequence, Output(token_ids[index], cursor.lane, step.route, digests)
+                output = Output(token_ids[index], cursor.lane, step.route, digests)
+                if index in logprobs:
+                    output = output._replace(logprobs=logprobs[index])
+                yield cursor.sequence, output
 
     def abandon_steps(self, step_ids: Iterable[int]) -> None:
         """Ignore these steps' results. Their sequences wait for `reroute_sequences`."""
@@ -221,11 +227,15 @@ class Scheduler:
     def _issue_step(self, pipeline: Pipeline, chunks: list[Chunk], epoch: int) -> Step:
         block_size = self._inventory.block_size
         headers, segments, sampling, inputs = [], [], [], array("i")
+        logprob_sizes = {}
         for cursor, position, end, is_sampled in chunks:
             sequence = cursor.sequence
             inputs += sequence.tokens[position:end]
             if is_sampled:
-                sampling.append(sequence.sampling)
+                is_long = sequence.has_long_sampling
+                sampling.append(encode_sampling_delta(cursor) if is_long else sequence.sampling)
+                if sequence.logprob_bytes:
+                    logprob_sizes[len(sampling) - 1] = sequence.logprob_bytes
             while position < end:
                 depth, offset = divmod(position, block_size)
                 header = sequence.blocks[depth].header
@@ -239,7 +249,7 @@ class Scheduler:
         trace = b"" if self._replication == Replication.VERIFY else None
         route, packed = pipeline.route, pack_records(segments, SEGMENT)
         message = Step(step_id, epoch, route, headers, packed, sampling, inputs.tobytes(), trace)
-        self.steps[step_id] = IssuedStep(message, pipeline, chunks)
+        self.steps[step_id] = IssuedStep(message, pipeline, chunks, logprob_sizes)
         pipeline.step_count += 1
         self._detector.track_step(step_id, pipeline.route, len(inputs))
         self._depth.record_step(len(inputs), len(sampling))
@@ -255,3 +265,13 @@ class Scheduler:
         if not has_result or any(not c.pipeline and c.sequence in self.cursors for c in cursors):
             self._counters["repeated_steps"] += 1  # Abandoned, or hedged on another route.
         return step
+
+
+def _split_logprobs(data: bytes, sizes: dict[int, int]) -> dict[int, bytes]:
+    logprobs, offset = {}, 0
+    for index, size in sizes.items():
+        logprobs[index] = data[offset : offset + size]
+        offset += size
+    if offset != len(data):
+        raise InvalidMessageError(f"logprobs has {len(data)} bytes, expected {offset}")
+    return logprobs

@@ -46,6 +46,7 @@ class Output(NamedTuple):
     lane: int
     route: Route
     digests: tuple[int, ...]  # Of each hop's output, if the step was traced.
+    logprobs: bytes = b""
 
 
 class Sequence:
@@ -55,8 +56,13 @@ class Sequence:
         self.tag = tag
         self.request = request
         self.tenant = request.tenant
-        self.sampling = request.sampling.encode()
         self.tokens = array("i", request.prompt)
+        self.sampling = request.sampling.encode(self.tokens)
+        # If set, a row's sampling input depends on all of the generated tokens before it.
+        self.has_penalties = request.sampling.has_penalties
+        self.has_long_sampling = self.has_penalties or bool(request.sampling.logit_bias)
+        self.logprob_bytes = request.sampling.logprob_bytes
+        self.last_logprobs = b""  # Of the last token, if this run generated it.
         self.prompt_length = len(self.tokens)
         self.max_length = self.prompt_length + request.max_tokens
         self.tokens.extend(generated)

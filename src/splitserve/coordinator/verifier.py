@@ -24,7 +24,7 @@ def compare_output(
         return Outcome.PENDING
     outputs = list(sequence.lane_outputs.values())
     sequence.lane_outputs.clear()
-    if len({(other.token_id, other.digests) for other in outputs}) > 1:
+    if len({(other.token_id, other.digests, other.logprobs) for other in outputs}) > 1:
         sequence.disputed_outputs = outputs
         return Outcome.DISPUTED
     while sequence.disputed_outputs:
@@ -38,6 +38,7 @@ def _find_wrong_worker(earlier: Output, agreed: list[Output]) -> int | None:
     for hop, (worker_id, digest, expected_digest) in enumerate(hops):
         if len({output.route[hop] for output in agreed}) == 1:
             break  # A worker that ran every route only agreed with itself.
-        if digest != expected_digest:
+        is_last_hop = hop == len(earlier.route) - 1
+        if digest != expected_digest or (is_last_hop and earlier.logprobs != agreed[0].logprobs):
             return worker_id
     return None

@@ -191,6 +191,14 @@ SEGMENT = np.dtype(
 )
 
 
+class SamplingDelta(Record, frozen=True):
+    """A long sampling record, which the route's last worker caches under `key`."""
+
+    key: int
+    base_key: int | None  # The cached record that this one extends and replaces.
+    data: bytes  # The bytes to append or, without a base, the whole record compressed by zlib.
+
+
 class Step(Message):
     """A micro-batch. Each worker on `route` replaces `inputs` with its output and forwards it.
 
@@ -205,18 +213,19 @@ class Step(Message):
     route: tuple[int, ...]
     headers: list[BlockHeader]  # For the segments that start at the beginning of their block.
     segments: bytes  # Packed SEGMENT records.
-    sampling: list[bytes]  # Encoded `SamplingParams` for each sampled segment.
+    sampling: list[bytes | SamplingDelta]  # Encoded `SamplingParams` for each sampled segment.
     inputs: bytes
     trace: bytes | None = None
 
 
-class StepResult(Message):
+class StepResult(Message, omit_defaults=True):
     """From the last worker of the route."""
 
     step_id: int
     epoch: int  # Of the step.
     outputs: bytes  # One int32 token id per sampled segment.
     trace: bytes | None = None  # Digests, as [hop][output], if the step had a trace.
+    logprobs: bytes | None = None  # Of the sampled segments that request them, concatenated.
 
 
 class StepRejected(Message):
@@ -227,6 +236,7 @@ class StepRejected(Message):
     reason: str
     block_states: bytes  # BLOCK_STATE of every block that failed the check.
     change_count: int = 0  # As in `Report`, at the time of `block_states`.
+    is_record_unknown: bool = False  # The worker lacks the base of a `SamplingDelta`.
 
 
 class BlockCopy(Record, frozen=True):

@@ -93,7 +93,8 @@ class Device(Protocol):
     def run_graph(self, digest: str, batch: Batch) -> bytes:
         """Validate and run `batch`, without holding the GIL while it computes.
 
-        Return the float32 hidden state per row, or the int32 token id per output row.
+        Return the float32 hidden state per row, or the int32 token id per output row followed by
+        the log probabilities of the rows that request them.
         """
 
     def run_self_test(self) -> str:

@@ -3,7 +3,7 @@
 import struct
 import threading
 from array import array
-from itertools import accumulate
+from itertools import accumulate, chain
 
 import numpy as np
 
@@ -41,6 +41,7 @@ class Executor:
         _check_shapes(program, batch)
         row_count, output_count = len(batch.positions), len(batch.output_rows)
         table_count, table_length = batch.block_tables.shape
+        records = join_records(batch.sampling if program.logit_count else (), program.logit_count)
         # A private copy: the caller cannot change an index between its check and its use.
         arrays = (
             bytes(batch.inputs),
@@ -48,7 +49,7 @@ class Executor:
             batch.output_rows.tobytes(),
             batch.table_indices.tobytes(),
             batch.block_tables.tobytes(),
-            join_records(batch.sampling) if program.is_sampled else b"",
+            records.data,
             batch.write_mask.tobytes(),
         )
         data = array("B", b"".join(arrays))
@@ -68,7 +69,9 @@ class Executor:
             position_limit = min(position_limit, table_length * layout.block_size)
             groups_per_block = layout.block_size // LANES
         checks["positions"] = positions, row_count, position_limit
-        index_arrays = array("q", sum(checks.values(), ()))
+        for name, (offset, length) in records.token_id_arrays.items():
+            checks[name] = sampling + offset, length, program.logit_count
+        index_arrays = array("q", chain.from_iterable(checks.values()))
 
         # Offsets in the scratch memory, which starts with the frames of all rows.
         result_count = output_count if program.is_output_selected else row_count
@@ -76,7 +79,7 @@ class Executor:
         group_tables = selected_frames + output_count * program.selected_frame_bytes
         group_count = table_count * table_length * groups_per_block + PREFETCH_GROUPS
         outputs = group_tables + 8 * group_count
-        end = outputs + result_count * program.output_row_bytes
+        end = outputs + result_count * program.output_row_bytes + records.logprob_bytes
 
         with self._lock:
             if end > self._scratch.size:
@@ -133,5 +136,5 @@ def _check_shapes(program: Program, batch: Batch) -> None:
     check_equal(
         "size of inputs", memoryview(batch.inputs).nbytes, row_count * program.input_row_bytes
     )
-    if program.is_sampled:
+    if program.logit_count:
         check_equal("sampling record count", len(batch.sampling), len(batch.output_rows))

@@ -102,7 +102,10 @@ class SelectRows(_Op):
 
 
 class Sample(_Op):
-    """One int32 token id per output row. It must be the last op, and follow a `SelectRows`."""
+    """One int32 token id per output row, then any log probabilities: see `tensor.sampling`.
+
+    It must be the last op, and follow a `SelectRows`.
+    """
 
     logits: int
 

@@ -42,7 +42,7 @@ class Program:
     vocabulary_size: int | None  # None if the inputs are not token ids.
     output_row_bytes: int
     is_output_selected: bool
-    is_sampled: bool
+    logit_count: int  # 0 unless the graph samples.
     # These own every address in `instructions`, so freeing a buffer or the pool during a run
     # unmaps it only when the run has ended.
     kv_pool: KvPool | None  # None if the graph has no attention.
@@ -85,7 +85,7 @@ def lower_graph(
         vocabulary_size=first.weight.row_count if isinstance(first, ops.Embedding) else None,
         output_row_bytes=4 if is_sampled else 4 * output.width,
         is_output_selected=output.is_selected,
-        is_sampled=is_sampled,
+        logit_count=output.width if is_sampled else 0,
         kv_pool=kv_pool if any(isinstance(op, ops.Attention) for op in graph.ops) else None,
         allocations=lowering.allocations,
     )

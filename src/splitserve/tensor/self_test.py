@@ -12,7 +12,7 @@ from splitserve.tensor.layout import BLOCK_FORMATS, STORAGE_DTYPES, WeightType, 
 from splitserve.tensor.sampling import SamplingParams
 
 # A kernel change that alters this digest also alters tokens, so old and new workers cannot mix.
-EXPECTED_DIGEST = "d0e58bc6336354a04997bafb3fb5b49850a538d7e68aeb87648b1fb9dd8cabb4"
+EXPECTED_DIGEST = "ec44e89235a56834b88cc0d25fcf0812fd22aa10cfd8768dc7d0a5cd3ca3b100"
 MEMORY_BYTES = 2**20
 
 _LAYOUT = KvLayout(block_count=9, block_size=64, layer_count=1, head_count=1, head_size=6)
@@ -22,6 +22,9 @@ _SAMPLING = (
     *(SamplingParams(temperature=1.5, seed=2**63 + seed) for seed in range(4)),
     *(SamplingParams(temperature=4, top_k=9, seed=seed) for seed in range(4)),
     *(SamplingParams(temperature=3, top_p=0.8, seed=seed) for seed in range(5)),
+    SamplingParams(temperature=5, min_p=0.3, top_logprobs=0),
+    SamplingParams(temperature=0, logit_bias=((7, 9.5), (82, -3)), top_logprobs=20),
+    SamplingParams(presence_penalty=0.7, frequency_penalty=0.3, repetition_penalty=1.3),
 )
 
 
@@ -29,14 +32,19 @@ def compute_digest(device: Device) -> str:
     """Run the test on an empty `device`, and hash its hidden states, token ids and KV."""
     device.set_kv_pool(_LAYOUT)
     positions = np.arange(_ROW_COUNT, dtype=np.int32)
+    token_ids = positions * positions % _VOCABULARY_SIZE
+    prompt, generated = token_ids[:20].tolist(), token_ids[20:].tobytes()
     batch = Batch(
-        inputs=(positions * positions % _VOCABULARY_SIZE).tobytes(),
+        inputs=token_ids.tobytes(),
         positions=positions,
         table_indices=np.zeros(_ROW_COUNT, np.int32),
         block_tables=np.arange(_LAYOUT.block_count, dtype=np.int32)[None, ::-1],
         write_mask=np.ones(_ROW_COUNT, np.bool_),
         output_rows=positions[-len(_SAMPLING) :],
-        sampling=[parameters.encode() for parameters in _SAMPLING],
+        sampling=[
+            parameters.encode(prompt) + (generated if parameters.has_penalties else b"")
+            for parameters in _SAMPLING
+        ],
     )
     graph = _build_layer(device)
     hasher = blake3.blake3(device.run_graph(device.register_graph(encode_graph(graph)), batch))

@@ -79,7 +79,7 @@ class WorkerCore:
         """Handle a message from the connection with the latest accepted `Hello`."""
         match message:
             case Step():
-                self._steps.add_step(message, None)
+                self._steps.add_step(message, None, now)
             case Poll():
                 self._answer_poll(message, now)
             case Configure():
@@ -96,7 +96,7 @@ class WorkerCore:
             return
         match message:
             case Step():
-                self._steps.add_step(message, origin)
+                self._steps.add_step(message, origin, now)
             case Ping():
                 self._probed_by.add(sender.worker_id)
             case _ if self.replica:
@@ -112,6 +112,7 @@ class WorkerCore:
     def handle_tick(self, now: float) -> None:
         if self.replica:
             self.replica.handle_tick(now)
+        self._steps.sampling_records.evict_records(now)
         self._steps.submit_steps(self.replica, now)
 
     def _apply_configuration(self, configuration: Configure, now: float) -> None:

@@ -1,5 +1,6 @@
 """Checks a step against the KV block rules, and turns it into a batch for the device."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -28,7 +29,7 @@ class StepPlan:
     damaged_blocks: list[int]  # Found while the step was submitted.
 
 
-def plan_step(table: BlockTable, step: Step) -> StepPlan:
+def plan_step(table: BlockTable, step: Step, sampling: Sequence[bytes] = ()) -> StepPlan:
     """Return the plan or raise `StepRejectedError`. No block changes in either case."""
     blocks, segments, block_size = table.blocks, step.segments, table.block_size
     row_count = block_rules.count_segment_rows(segments, table.block_count, block_size)
@@ -43,7 +44,7 @@ def plan_step(table: BlockTable, step: Step) -> StepPlan:
         failures, new_extents = block_rules.check_segments(blocks, segments, block_size)
         if not failures:
             indices = block_rules.index_rows(blocks, segments, block_size, new_extents)
-            batch = Batch(step.inputs, *indices[:5], step.sampling)
+            batch = Batch(step.inputs, *indices[:5], sampling)
             return StepPlan(batch, new_headers, new_extents, indices[5], [])
     finally:
         table.restore_states(previous_states)

@@ -11,6 +11,7 @@ from splitserve.tensor.device import Batch, DeviceError
 from splitserve.worker.interface import Effects, RunResult
 from splitserve.worker.membership import Membership, Origin
 from splitserve.worker.replica import KvReplica
+from splitserve.worker.sampling_records import SamplingRecords, UnknownRecordError
 from splitserve.worker.step_plan import StepPlan, StepRejectedError, plan_step
 
 MAX_WAITING_STEPS = 256
@@ -21,6 +22,7 @@ MAX_FINISHED_STEPS = 1024
 class _WaitingStep(NamedTuple):
     step: Step
     origin: Origin | None
+    sampling: list[bytes]  # Whole records; empty unless this worker is the last of the route.
 
 
 class _SubmittedStep(NamedTuple):
@@ -34,6 +36,7 @@ class StepQueue:
     def __init__(self, effects: Effects, membership: Membership) -> None:
         self.step_count = 0
         self.overrun_count = 0
+        self.sampling_records = SamplingRecords()
         self._effects = effects
         self._membership = membership
         self._waiting: deque[_WaitingStep] = deque()
@@ -43,17 +46,30 @@ class StepQueue:
         # Step id, row count, duration and end time.
         self._finished: deque[tuple[int, int, float, float]] = deque(maxlen=MAX_FINISHED_STEPS)
 
-    def add_step(self, step: Step, origin: Origin | None) -> None:
+    def add_step(self, step: Step, origin: Origin | None, now: float) -> None:
         if not self._membership.is_step_allowed(step, origin):
             return
-        if len(self._waiting) < MAX_WAITING_STEPS:
-            self._waiting.append(_WaitingStep(step, origin))
-        else:
+        if len(self._waiting) >= MAX_WAITING_STEPS:
             self._reject_step(step, f"the queue is full ({MAX_WAITING_STEPS} steps)")
+            return
+        is_last_hop = step.route[-1] == self._membership.configuration.worker_id
+        try:
+            records = (
+                self.sampling_records.resolve_records(step.sampling, now) if is_last_hop else []
+            )
+        except UnknownRecordError as error:
+            rejection = StepRejected(
+                step.step_id, step.epoch, str(error), b"", is_record_unknown=True
+            )
+            self._effects.send_to_coordinator(rejection)
+        except StepRejectedError as error:
+            self._reject_step(step, str(error))
+        else:
+            self._waiting.append(_WaitingStep(step, origin, records))
 
     def drop_fenced_steps(self) -> None:
         is_allowed = self._membership.is_step_allowed
-        self._waiting = deque(waiting for waiting in self._waiting if is_allowed(*waiting))
+        self._waiting = deque(item for item in self._waiting if is_allowed(item.step, item.origin))
 
     def submit_steps(self, replica: KvReplica | None, now: float) -> None:
         """Check waiting steps in order, and pass them to the device while it has room."""
@@ -66,7 +82,7 @@ class StepQueue:
                 self._reject_step(self._waiting.popleft().step, "the worker has no KV pool")
             elif replica.streamer.has_backpressure(now):
                 return
-            elif self._try_step(*self._waiting[0], replica, now):
+            elif self._try_step(self._waiting[0], replica, now):
                 self._waiting.popleft()
             else:
                 self._is_head_dependent = True
@@ -112,10 +128,11 @@ class StepQueue:
         self._finished.clear()
         return steps
 
-    def _try_step(self, step: Step, origin: Origin | None, replica: KvReplica, now: float) -> bool:
-        """Submit or reject `step`. Return False if the outcome depends on a submitted step."""
+    def _try_step(self, waiting: _WaitingStep, replica: KvReplica, now: float) -> bool:
+        """Submit or reject a step. Return False if the outcome depends on a submitted step."""
+        step, origin, sampling = waiting
         try:
-            plan = plan_step(replica.cache.table, step)
+            plan = plan_step(replica.cache.table, step, sampling)
         except StepRejectedError as error:
             if self._submitted:
                 return False
@@ -136,10 +153,15 @@ class StepQueue:
     def _forward_step(self, step: Step, plan: StepPlan, outputs: bytes) -> None:
         next_hop = step.route.index(self._membership.configuration.worker_id) + 1
         is_last_hop, trace = next_hop == len(step.route), step.trace
+        logprobs = None
+        if is_last_hop:
+            token_bytes = 4 * len(plan.batch.output_rows)
+            outputs, logprobs = outputs[:token_bytes], outputs[token_bytes:] or None
         if trace is not None:
             trace += hash_outputs(outputs, plan.batch, is_sampled=is_last_hop)
         if is_last_hop:
-            self._effects.send_to_coordinator(StepResult(step.step_id, step.epoch, outputs, trace))
+            result = StepResult(step.step_id, step.epoch, outputs, trace, logprobs)
+            self._effects.send_to_coordinator(result)
         else:
             forwarded = replace(step, inputs=outputs, trace=trace)
             self._effects.send_to_peer(step.route[next_hop], forwarded)

@@ -13,7 +13,7 @@ from splitserve.tensor.kernels.pointers import (
     view_int64,
     view_uint8,
 )
-from splitserve.tensor.kernels.sampler import sample_token
+from splitserve.tensor.kernels.sampler import sample_row
 from splitserve.tensor.program import (
     MAX_TASK_ROWS,
     IndexArray,
@@ -23,7 +23,6 @@ from splitserve.tensor.program import (
     Stage,
     Task,
 )
-from splitserve.tensor.sampling import RECORD_BYTES
 
 SUCCESS = -1
 _TASKS_PER_THREAD = 2  # More tasks balance uneven rows better; fewer reuse the weights better.
@@ -128,7 +127,8 @@ def run_task(argument: int, task_index: int) -> int:
             elif op.opcode == Opcode.ADD:
                 rowwise.add_rows(op, frame)
             elif op.opcode == Opcode.SAMPLE:
-                record, position = run.sampling + row * RECORD_BYTES, positions[output_rows[row]]
-                token_id = sample_token(source, target, op.width, record, position)
-                view_int32(run.outputs)[row] = token_id
+                position, logprobs = positions[output_rows[row]], run.outputs + 4 * row_count
+                view_int32(run.outputs)[row] = sample_row(
+                    source, target, op.width, run.sampling, row, position, logprobs
+                )
     return 0

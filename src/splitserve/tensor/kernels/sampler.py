@@ -1,6 +1,6 @@
-"""Token sampling: temperature, then top-k, then top-p, then one draw from the inverse CDF.
+"""Token sampling: temperature, min-p, top-k and top-p in turn, then a draw from the inverse CDF.
 
-Probabilities are integer weights, so their sums are exact in any order. Both filters are
+Probabilities are integer weights, so their sums are exact in any order. Top-k and top-p are
 thresholds on the logit, found by bisection instead of sorting; they keep all tied tokens.
 """
 
@@ -9,6 +9,7 @@ import math
 import numpy as np
 
 from splitserve.tensor.kernels.compiler import kernel
+from splitserve.tensor.kernels.logits import adjust_logits, store_logprobs
 from splitserve.tensor.kernels.pointers import make_float, view_float32, view_int32
 from splitserve.tensor.kernels.tiles import (
     LOG2_E,
@@ -22,6 +23,7 @@ from splitserve.tensor.kernels.tiles import (
     store_tile,
 )
 from splitserve.tensor.program import LANES
+from splitserve.tensor.sampling import BASE_BYTES, HEADER_BYTES
 
 _MAX_WEIGHT = 2.0**30  # Of the most probable token. A token 2 ** 30 times less probable gets 0.
 _MAX_SCALE = 1e38  # Keeps the inverse of a tiny temperature finite in float32.
@@ -83,8 +85,18 @@ def _keep_largest(logits: int, weights: int, width: int, min_count: int, min_wei
 
 
 @kernel
-def sample_token(logits: int, weights: int, width: int, record: int, position: int) -> int:
-    """Sample with the encoded `SamplingParams` at `record`. `weights` is scratch memory."""
+def _store_ratios(logits: int, ratios: int, width: int, largest: int, scale: float) -> None:
+    """Store `2 ** ((logit - largest logit) * scale)` for each logit."""
+    maximum = fill_tile(view_float32(logits)[largest], 1)
+    for index in range(0, width, LANES):
+        exponents = (load_tile(logits + 4 * index, 1) - maximum) * fill_tile(scale, 1)
+        store_tile(ratios + 4 * index, compute_exp2(exponents))
+
+
+@kernel
+def _sample_token(
+    logits: int, weights: int, width: int, record: int, min_p: float, position: int
+) -> int:
     temperature, top_p = view_float32(record)[0], view_float32(record)[1]
     words = view_int32(record)
     top_k, seed = words[2] & _UINT32_MASK, words[3] & _UINT32_MASK | words[4] << 32
@@ -92,14 +104,12 @@ def sample_token(logits: int, weights: int, width: int, record: int, position: i
     if temperature == 0:
         return largest
 
-    maximum = fill_tile(view_float32(logits)[largest], 1)
-    scale = fill_tile(min(LOG2_E / temperature, _MAX_SCALE), 1)
-    for index in range(0, width, LANES):
-        ratios = compute_exp2((load_tile(logits + 4 * index, 1) - maximum) * scale)
-        store_tile(weights + 4 * index, ratios * fill_tile(_MAX_WEIGHT, 1))
-    total = 0
+    _store_ratios(logits, weights, width, largest, min(LOG2_E / temperature, _MAX_SCALE))
+    total, min_ratio = 0, np.float32(min_p)
     for index in range(width):
-        view_int32(weights)[index] = np.int32(view_float32(weights)[index])
+        ratio = view_float32(weights)[index]
+        weight = np.int32(ratio * np.float32(_MAX_WEIGHT))
+        view_int32(weights)[index] = weight if ratio >= min_ratio else np.int32(0)
         total += view_int32(weights)[index]
     if 0 < top_k < width:
         total = _keep_largest(logits, weights, width, top_k, _UNREACHABLE)
@@ -113,3 +123,32 @@ def sample_token(logits: int, weights: int, width: int, record: int, position: i
         if remainder < 0:
             return index
     return largest  # Every weight is 0, because the largest logit is not finite.
+
+
+@kernel
+def sample_row(
+    logits: int, weights: int, width: int, sampling: int, row: int, position: int, logprobs: int
+) -> int:
+    """Return the token id of `row` of the `SamplingInput` at `sampling`. `weights` is scratch."""
+    entry = view_int32(sampling + 12 * row)
+    record, size = sampling + entry[0], entry[1]
+    if size == BASE_BYTES:
+        return _sample_token(logits, weights, width, record, 0.0, position)
+
+    min_p = np.float64(view_float32(record + BASE_BYTES)[0])
+    top_count, bias_count = view_int32(record + BASE_BYTES)[4], view_int32(record + BASE_BYTES)[5]
+    token_ids = record + HEADER_BYTES + 4 * bias_count
+    id_count = (record + size - token_ids) // 4
+    values, ids = view_float32(logits), view_int32(token_ids)
+    originals = view_float32(record + size)
+    for index in range(id_count):
+        originals[index] = values[ids[index]]
+    adjust_logits(logits, weights, record, token_ids, id_count)
+    token_id = _sample_token(logits, weights, width, record, min_p, position)
+    if top_count >= 0:
+        for index in range(id_count):
+            values[ids[index]] = originals[index]
+        largest = _find_largest(logits, width)
+        _store_ratios(logits, weights, width, largest, LOG2_E)
+        store_logprobs(logits, weights, width, largest, token_id, top_count, logprobs + entry[2])
+    return token_id
