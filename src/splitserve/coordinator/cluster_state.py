@@ -8,7 +8,7 @@ import msgspec
 
 from splitserve.coordinator.interface import Slot
 from splitserve.coordinator.placement import Placement, list_slots
-from splitserve.errors import UserError
+from splitserve.errors import check_format_version
 
 FORMAT_VERSION = 1
 
@@ -67,9 +67,5 @@ def encode_cluster_record(record: ClusterRecord) -> bytes:
 
 
 def decode_cluster_record(data: bytes) -> ClusterRecord:
-    if data[0] != FORMAT_VERSION:
-        raise UserError(
-            f"the stored cluster state has format version {data[0]}, "
-            f"but this release reads version {FORMAT_VERSION}"
-        )
+    check_format_version("the stored cluster state", data[0], FORMAT_VERSION)
     return msgspec.msgpack.decode(data[1:], type=ClusterRecord)

@@ -70,6 +70,8 @@ async def _wait_for_leader_timeout(
         response = await _read_range(client, select_key(keys.leader))
         if not response.kvs:
             return None
+        # On every poll, so that a standby of another format version fails before it is needed.
+        record = decode_record(keys.leader, response.kvs[0].value, LeaderRecord)
         now = time.monotonic()
         # A new Raft term means that etcd had no leader for a while, so it restarts the timeout.
         observation = (response.kvs[0].mod_revision, response.header.raft_term)
@@ -78,7 +80,7 @@ async def _wait_for_leader_timeout(
         else:
             unchanged_s = 0.0
         if unchanged_s >= TAKEOVER_TIMEOUT_S or should_preempt():
-            return decode_record(keys.leader, response.kvs[0].value, LeaderRecord)
+            return record
         last_observation, last_poll_time = observation, now
         await asyncio.sleep(POLL_INTERVAL_S)
 

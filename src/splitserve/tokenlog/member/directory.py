@@ -13,8 +13,10 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
-from splitserve.errors import UserError
+from splitserve.errors import UserError, check_format_version
 
+FORMAT_VERSION = 1
+_VERSION_PREFIX = "format-v"  # The version is in the name of an empty file, which cannot be torn.
 _FRAME_HEADER = struct.Struct("<Q")
 _ENTRY_RECORD = 2
 _SNAPSHOT_RECORD = 5
@@ -68,9 +70,21 @@ def lock_directory(path: Path) -> Iterator[MemberDirectory]:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise UserError(f"--dir {path} is in use by another log node") from None
+        _record_format_version(path)
         yield MemberDirectory(path, descriptor)
     finally:
         os.close(descriptor)
+
+
+def _record_format_version(path: Path) -> None:
+    """Refuse another version, whose log would be misread, or replaced as if it were empty."""
+    for marker in path.glob(f"{_VERSION_PREFIX}*"):
+        version = marker.name.removeprefix(_VERSION_PREFIX)
+        check_format_version(f"--dir {path}", version, FORMAT_VERSION)
+    try:
+        (path / f"{_VERSION_PREFIX}{FORMAT_VERSION}").touch(mode=0o600)
+    except OSError as error:
+        raise UserError(f"cannot write to --dir {path}: {error.strerror}") from error
 
 
 def _read_last_positions(wal_directory: Path) -> Iterator[LogPosition]:
