@@ -68,3 +68,10 @@ therefore gives a tenth only if its period is long enough. Relative speed of a l
 | 10 / 90 | 0.12 | 0.13 | 0.15 | 0.12 |
 
 6 / 60 is the shortest period tried that is near a tenth for all three step times.
+
+## Random delay
+
+Loopback has almost no jitter, so it cannot show whether a deadline reroutes needlessly.
+`cluster up --link-delay MIN_MS MAX_MS` adds a uniform delay to each chunk that a worker sends, without
+reordering. It is off by default, because no profile specifies a delay.
+`python -m benchmarks.compare_settings --host delayed` uses 1 to 5 ms.

@@ -91,7 +91,7 @@ def test_session_that_never_resumes():
     assert list_promises(create_turn(outcome="unfinished")) == ["P2"]
 
 
-def test_stall_within_redundancy_is_not_excused_by_the_cluster_status():
+def test_stall_within_redundancy_is_a_violation_whatever_the_cluster_status():
     assert list_promises(create_turn([1, 10.9]), [create_fault()]) == []
     turn = create_turn([1, 11.1], [Event(4, "paused", 1, 1)])
     statuses = [create_status(5, "unavailable")]

@@ -129,7 +129,7 @@ class SimulatedCoordinator(Process):
         if connection := self._connections.pop(worker_id):
             connection.reset()
 
-    def provision_worker(self, worker_id, slot, peers):
+    def provision_worker(self, worker_id, slot, sources):
         connection, send = self._connections[worker_id], self.world.network.send_reliably
         worker = connection.worker
         procedure = connection.procedure = object()
@@ -155,6 +155,9 @@ class SimulatedCoordinator(Process):
                 self.dispatch_event(event)
 
         send(self, worker, assign_slot)
+
+    def free_worker_memory(self, worker_id):
+        self.provision_worker(worker_id, slot=None, sources=None)
 
     def start_group(self, start):
         self.groups[start.index] = SimulatedGroup(self, start)

@@ -3,7 +3,7 @@ from tests.worker.core_harness import LAYOUT, FakeNetwork, create_chain, create_
 CHAIN = create_chain([0, 1])
 
 
-def test_deferred_kv_does_not_land_in_the_next_pool():
+def test_deferred_kv_is_not_written_to_the_next_pool():
     network = FakeNetwork()
     sender, receiver = network.workers
     receiver.send_command(create_step(CHAIN, [1], route=(1,)))

@@ -40,6 +40,8 @@ class ClusterOptions(msgspec.Struct, frozen=True, kw_only=True):
     eviction_timeout: float | None = None
     replication: str | None = None
     fixed_deadline: float | None = None
+    # Shows how failure detection and pacing behave on links with jitter. It is off because it only
+    # slows the cluster down; set it in benchmarks. See journal/link-emulation.md.
     link_delay: tuple[float, float] | None = None
 
     def __post_init__(self) -> None:

@@ -70,9 +70,6 @@ class BlockManager:
         self._free_erased_blocks(sequence.blocks[-1])
         sequence.blocks = []
 
-    def has_tag(self, tag: int) -> bool:
-        return tag in self._blocks_by_tag
-
     def list_blocks(self) -> list[Block]:
         return [block for blocks in self._blocks_by_tag.values() for block in blocks]
 

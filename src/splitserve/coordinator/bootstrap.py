@@ -42,7 +42,7 @@ async def prepare_cluster_record(
         if record.placement.topology == config.topology:
             record.merge_addresses(config.worker_addresses)
             return record
-    workers = await _survey_workers(config, store, endpoint, hello, problems)
+    workers = await _query_workers(config, store, endpoint, hello, problems)
     placement = plan_placement(
         config.topology, model.config.layer_count, store.measure_shard, workers
     )
@@ -54,7 +54,7 @@ async def prepare_cluster_record(
     return create_cluster_record(model.fingerprint, placement, config.worker_addresses)
 
 
-async def _survey_workers(
+async def _query_workers(
     config: CoordinatorConfig,
     store: ModelStore,
     endpoint: Endpoint,
@@ -72,7 +72,7 @@ async def _survey_workers(
         finally:
             connection.close()
 
-    async def survey_worker(name: str) -> None:
+    async def query_worker(name: str) -> None:
         while name not in infos:
             try:
                 await fetch_info(name)
@@ -86,7 +86,7 @@ async def _survey_workers(
 
     try:
         async with asyncio.timeout(config.worker_timeout_s):
-            await asyncio.gather(*map(survey_worker, names))
+            await asyncio.gather(*map(query_worker, names))
     except TimeoutError:
         details = (
             f"{name} at {config.worker_addresses[name]} ({problem})"

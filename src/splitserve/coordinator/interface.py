@@ -136,6 +136,9 @@ class Effects(Protocol):
         For None, stage every shard on the worker's disk. A disconnection or another call ends it.
         """
 
+    def free_worker_memory(self, worker_id: int) -> None:
+        """Erase the KV and the loaded weights of a worker that stays connected."""
+
     def start_group(self, start: StartGroup) -> None:
         """Run a `GroupCore` in its own process."""
 

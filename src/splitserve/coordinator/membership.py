@@ -71,9 +71,11 @@ class Membership:
 
     def handle_connection(self, event: WorkerConnected) -> None:
         worker, now = self.workers[event.worker_id], self._clock.now
-        twins = [w for w in self.workers.values() if w.incarnation == event.incarnation]
-        if twins and worker not in twins and not worker.record.is_member:
-            logger.warning("%s is the same process as %s", worker.record.name, twins[0].record.name)
+        aliases = [w for w in self.workers.values() if w.incarnation == event.incarnation]
+        if aliases and worker not in aliases and not worker.record.is_member:
+            logger.warning(
+                "%s is the same process as %s", worker.record.name, aliases[0].record.name
+            )
             self._remove_worker(worker, erase=False)
             return
         has_restarted = worker.incarnation not in (0, event.incarnation)
@@ -178,9 +180,12 @@ class Membership:
             if not is_ready or worker.is_provisioning:
                 continue
             if has_role:
-                self._provision_worker(worker, list_blob_sources(self.record, worker.worker_id))
+                worker.is_provisioning = True
+                sources = list_blob_sources(self.record, worker.worker_id)
+                self._effects.provision_worker(worker.worker_id, worker.member_slot, sources)
             elif not worker.defect and worker.alive_at < kv_deadline:
-                self._provision_worker(worker, [])
+                worker.is_provisioning = True
+                self._effects.free_worker_memory(worker.worker_id)
 
     def _connect_worker(self, worker: Worker, reason: str) -> None:
         worker.disconnection = WorkerDisconnected(worker.worker_id, reason)
@@ -192,11 +197,6 @@ class Membership:
         del self.workers[worker.worker_id]
         self._effects.release_worker(worker.worker_id, erase=erase)
         self.epochs.propose_epoch()
-
-    def _provision_worker(self, worker: Worker, sources: list[tuple[str, ...]]) -> None:
-        """A worker without a slot frees its memory, and stages the shards that have `sources`."""
-        worker.is_provisioning = True
-        self._effects.provision_worker(worker.worker_id, worker.member_slot, sources)
 
     def _review_member(self, worker: Worker, slot: Slot) -> None:
         is_down = self.get_replica(worker).health == Health.DOWN

@@ -32,7 +32,7 @@ class OutageEvidence:
 
     def __init__(self) -> None:
         self._reported_at = -math.inf
-        self._convincing_at = math.inf
+        self._confirmed_at = math.inf
         self._required_s = EVIDENCE_DURATION_S
         self._allowed_at = -math.inf
 
@@ -41,7 +41,7 @@ class OutageEvidence:
 
     def record_report(self, now: float, report: OutageReport) -> None:
         if not self.is_reported(now):
-            self._convincing_at = math.inf
+            self._confirmed_at = math.inf
             self._required_s = (
                 EVIDENCE_DURATION_S if report.unreachable_workers else GATEWAY_DURATION_S
             )
@@ -49,15 +49,15 @@ class OutageEvidence:
 
     def record_probe(self, now: float, *, has_succeeded: bool) -> None:
         if has_succeeded:
-            self._convincing_at = min(self._convincing_at, now + self._required_s)
+            self._confirmed_at = min(self._confirmed_at, now + self._required_s)
         else:
-            self._convincing_at, self._required_s = math.inf, RECOVERY_DURATION_S
+            self._confirmed_at, self._required_s = math.inf, RECOVERY_DURATION_S
 
     def record_term_end(self, now: float) -> None:
         self._allowed_at = now + MIN_STANDBY_S
 
     def should_preempt(self, now: float) -> bool:
-        is_due = self._reported_at > max(self._convincing_at, self._allowed_at)
+        is_due = self._reported_at > max(self._confirmed_at, self._allowed_at)
         return is_due and self.is_reported(now)
 
 

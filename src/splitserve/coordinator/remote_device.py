@@ -62,7 +62,7 @@ class RemoteDevice:
     async def stage_shards(
         self, shards: Sequence[Shard], sources: Sequence[tuple[str, ...]]
     ) -> None:
-        for shard, peers in zip(shards, sources, strict=False):
+        for shard, peers in zip(shards, sources, strict=True):
             blobs = [(blob, None) for buffer in shard.buffers for blob in buffer.blobs]
             await self._load_blobs(blobs, peers)
 

@@ -140,6 +140,9 @@ class Term:
     ) -> None:
         self._workers[worker_id].provision_worker(slot, sources)
 
+    def free_worker_memory(self, worker_id: int) -> None:
+        self._workers[worker_id].free_memory()
+
     def start_group(self, start: StartGroup) -> None:
         def dispatch_message(message: GroupEvent | None) -> None:
             index = start.index

@@ -48,7 +48,7 @@ class WorkerClient:
     def provision_worker(self, slot: events.Slot | None, sources: list[tuple[str, ...]]) -> None:
         context = self._context
 
-        async def provision(device: RemoteDevice) -> None:
+        async def provision_device(device: RemoteDevice) -> None:
             if slot is None:
                 await device.free_memory()
                 await device.stage_shards(context.shards, sources)
@@ -62,14 +62,17 @@ class WorkerClient:
             await device.load_shard(shard, sources[slot.shard])
             self._dispatch_event(events.WeightsReady(self._worker_id))
 
-        self._start_procedure(provision)
+        self._start_procedure(provision_device)
+
+    def free_memory(self) -> None:
+        self._start_procedure(RemoteDevice.free_memory)
 
     def release_worker(self) -> None:
-        async def release(device: RemoteDevice) -> None:
+        async def release_device(device: RemoteDevice) -> None:
             await device.free_memory()
             self.close()
 
-        self._start_procedure(release)
+        self._start_procedure(release_device)
         self._is_closed = True
         asyncio.get_running_loop().call_later(RELEASE_TIMEOUT_S, self.close)
 
@@ -79,14 +82,14 @@ class WorkerClient:
         self._connector.cancel()
 
     def handle_open(self, connection: Connection) -> None:
-        async def greet(device: RemoteDevice) -> None:
+        async def send_hello(device: RemoteDevice) -> None:
             info = await device.get_info()
             self._dispatch_event(
                 events.WorkerConnected(self._worker_id, info.incarnation, info.memory_limit)
             )
 
         self._connection = connection
-        self._start_procedure(greet)
+        self._start_procedure(send_hello)
 
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
         if isinstance(envelope.message, ReadBlob) and not self._is_closed:

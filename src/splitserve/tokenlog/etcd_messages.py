@@ -43,7 +43,6 @@ class KeyValue(msgspec.Struct, gc=False):
 
 class RangeResponse(Response):
     kvs: list[KeyValue] = []
-    more: bool = False
 
 
 class OperationResponse(msgspec.Struct):

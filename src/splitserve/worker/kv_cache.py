@@ -100,7 +100,7 @@ class KvCache:
             self._deferred_changes.append(apply_change)
 
     def detach_storage(self) -> None:
-        """Discard the deferred changes too, because they would land in the next pool."""
+        """Discard the deferred changes too, because they would modify the next pool."""
         self.is_attached = False
         self._deferred_changes.clear()
 
