@@ -52,6 +52,7 @@ class Output:
     pause_reason: str | None = None
     finish_reason: str | None = None
     usage: Json | None = None
+    logprobs: Json | None = None  # In the route's format: lists with one item per token.
 
 
 class AsyncClient:
@@ -258,15 +259,21 @@ async def _read_output(response: aiohttp.ClientResponse) -> Output:
         pause_reason=chunk.get("reason"),
         finish_reason=choice["finish_reason"],
         usage=usage,
+        logprobs=choice["logprobs"],
     )
 
 
 async def _join_outputs(stream: AsyncGenerator[Output]) -> Output:
     outputs = [output async for output in stream]
+    logprobs: Json = {}
+    for output in outputs:
+        for name, items in (output.logprobs or {}).items():
+            logprobs.setdefault(name, []).extend(items)
     return replace(
         outputs[-1],
         text="".join(output.text for output in outputs),
         token_ids=[token_id for output in outputs for token_id in output.token_ids],
+        logprobs=logprobs or None,
     )
 
 

@@ -4,7 +4,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from splitserve.model.request import Generation, RequestError, parse_generation
+from splitserve.model.request import Generation, parse_generation
+from splitserve.model.request_fields import RequestError
 from splitserve.tensor.sampling import SamplingParams
 
 MESSAGE = {"role": "user", "content": "hi"}
@@ -17,7 +18,7 @@ def parse_fields(tokenizer, /, **fields):
 
 
 def test_every_parameter_is_used(tokenizer):
-    fields = {"temperature": 0.5, "top_p": 0.9, "top_k": 40, "seed": -7}
+    fields = {"temperature": 0.5, "top_p": 0.9, "top_k": 40, "seed": -7, "min_p": 0.05}
     generation = parse_fields(tokenizer, max_tokens=97, stop="x", ignore_eos=True, **fields)
     assert generation == Generation([1, 2, 3], SamplingParams(**fields), 97, (), ("x",))
 
@@ -29,6 +30,37 @@ def test_defaults_follow_openai(tokenizer):
     chat = parse_fields(tokenizer, messages=[MESSAGE])
     assert len(chat.prompt) + chat.max_tokens == 100
     assert parse_fields(tokenizer, messages=[MESSAGE], max_completion_tokens=5).max_tokens == 5
+
+
+def test_greedy_request_keeps_its_biases_and_penalties(tokenizer):
+    fields = {"presence_penalty": -2, "frequency_penalty": 0.5, "repetition_penalty": 1.2}
+    fields |= {"temperature": 0, "seed": 0}
+    generation = parse_fields(tokenizer, logit_bias={"10": -100, "9": 0.5, "3": 0}, **fields)
+    assert generation.sampling == SamplingParams(logit_bias=((9, 0.5), (10, -100)), **fields)
+
+
+def test_neutral_sampling_fields_give_the_short_record(tokenizer):
+    fields = {"presence_penalty": 0, "frequency_penalty": 0.0, "repetition_penalty": 1, "min_p": 0}
+    generation = parse_fields(tokenizer, seed=0, logit_bias={}, logprobs=False, **fields)
+    assert generation.sampling.encode() == SamplingParams().encode()
+
+
+def test_each_route_has_its_own_logprobs_syntax(tokenizer):
+    assert parse_fields(tokenizer, logprobs=0).sampling.top_logprobs == 0
+    chat = {"messages": [MESSAGE], "logprobs": True}
+    assert parse_fields(tokenizer, **chat).sampling.top_logprobs == 0
+    assert parse_fields(tokenizer, top_logprobs=20, **chat).sampling.top_logprobs == 20
+    with pytest.raises(RequestError, match="top_logprobs requires logprobs"):
+        parse_fields(tokenizer, messages=[MESSAGE], top_logprobs=1)
+    with pytest.raises(RequestError, match="logprobs must be a boolean"):
+        parse_fields(tokenizer, messages=[MESSAGE], logprobs=5)
+
+
+def test_logprobs_limit_the_length_of_the_answer(tokenizer):
+    body = {"messages": [MESSAGE], "logprobs": True, "top_logprobs": 20}
+    assert parse_generation(body, tokenizer, chat=True, context_length=9000).max_tokens == 6393
+    with pytest.raises(RequestError, match=r"max_tokens is 6394, .* limited to 6393"):
+        parse_generation(body | {"max_tokens": 6394}, tokenizer, chat=True, context_length=9000)
 
 
 def test_absent_seed_is_chosen_at_random(tokenizer):
@@ -56,12 +88,8 @@ def test_message_forms_are_equivalent(tokenizer):
     ("field", "neutral", "effective"),
     [
         ("n", 1, 2),
-        ("frequency_penalty", 0.0, 0.5),
-        ("presence_penalty", 0, -1),
-        ("repetition_penalty", 1.0, 1.1),
-        ("min_p", 0, 0.05),
-        ("logit_bias", {}, {"5": 100}),
-        ("logprobs", False, 0),
+        ("repeat_penalty", 1.0, 1.1),
+        ("top_logprobs", 0, 2),
         ("tools", [], [{"type": "function"}]),
         ("tool_choice", "none", "required"),
         ("echo", False, True),
@@ -86,6 +114,13 @@ def test_unsupported_parameter_is_never_ignored(tokenizer, field, neutral, effec
         ("temperature", [-0.1, 2.1, float("nan"), "1", True, 10**400]),
         ("top_p", [-1, 1.01]),
         ("top_k", [-2, 2**32, 0.5]),
+        ("min_p", [-0.1, 1.1]),
+        ("presence_penalty", [-2.1, 2.1, "1"]),
+        ("frequency_penalty", [-2.1, float("nan")]),
+        ("repetition_penalty", [0, 11]),
+        ("logit_bias", [[], {"a": 1}, {"-1": 1}, {"01": 1}, {"4096": 1}, {"1": 101}, {"1": None}]),
+        ("logit_bias", [{"1": True}, dict.fromkeys(map(str, range(1025)), 1)]),
+        ("logprobs", [True, -1, 21, 0.0]),
         ("seed", [2**64, 1.5]),
         ("stop", ["", [1], 5, ["a"] * 17, "a" * 257]),
         ("ignore_eos", [1, "true"]),

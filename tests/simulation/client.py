@@ -17,7 +17,7 @@ from splitserve.rpc.session_messages import (
 )
 from splitserve.tensor.sampling import SamplingParams
 from tests.simulation.engine import Process, check_promise
-from tests.simulation.model import VOCAB_SIZE, generate_reference
+from tests.simulation.model import VOCAB_SIZE, compute_logprobs, generate_reference
 
 CONTEXT_LENGTH = 128
 PROMISED_STALL_S = 10
@@ -62,7 +62,7 @@ class SimulatedClient(Process):
             command = self._build_command(self._channel)
             if self._known_tag and isinstance(command, OpenSession | GetSession):
                 fields = self.request.session_id, self.request.tenant, True, self._known_tag
-                command = GetSession(self._channel, *fields)
+                command = GetSession(self._channel, *fields, len(self._received))
             self._send_event(GatewayMessage(self._index, command))
 
     def report_pause(self):
@@ -154,6 +154,7 @@ class SimulatedClient(Process):
         self.token_count += len(token_ids)
         check_promise(position == len(self._received), "P1: a token was repeated or skipped")
         check_promise(self._received == self._expected[:position], "P1: a token is wrong")
+        self._check_logprobs(token_ids, position, status.logprobs or b"")
         if token_ids:
             gap_s = self.engine.now - (self._token_at or self.engine.now)
             check_promise(gap_s < PROMISED_STALL_S or self._is_paused, "P5: a silent stall")
@@ -168,6 +169,14 @@ class SimulatedClient(Process):
             self._end_turn()
         elif self._command_type in (OpenSession, GetSession):
             self._interrupt_randomly()
+
+    def _check_logprobs(self, token_ids, position, logprobs):
+        first_row = len(self.request.prompt) // 4 - 1 + position - len(token_ids)
+        expected = b"".join(
+            compute_logprobs(token_id, row, self.request.sampling.logprob_bytes)
+            for row, token_id in enumerate(token_ids, first_row)
+        )
+        check_promise(logprobs.endswith(expected), "P1: a log probability is wrong")
 
     def _interrupt_randomly(self):
         action = self._rng.choices([None, "cancel", "delete", "disconnect"], [300, 1, 1, 3])[0]

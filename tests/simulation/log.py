@@ -46,9 +46,10 @@ class SimulatedLog:
             self._apply_entry(entry)
         return True
 
-    def _append_token(self, tag, position, token_id):
+    def _append_token(self, tag, position, token_id, logprobs):
         session = self.sessions[tag]
         session.token_ids.append(token_id)
+        session.logprobs += logprobs or b""
         check_promise(position == len(session.token_ids), "P1: a logged position is wrong")
         check_promise(not session.finish_reason, "P1: a token followed the finish")
 

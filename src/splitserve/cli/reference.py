@@ -14,10 +14,10 @@ def run_reference(model: ModelOption, threads: ThreadsOption = 1) -> None:
     """Compute, in one process, the tokens that a cluster must produce.
 
     Reads one completion or chat request per line of standard input, as JSON.
-    Writes one JSON line with token_ids and text for each.
+    Writes one JSON line with token_ids, text and any requested logprobs for each.
     """
     from splitserve.model.reference import Reference
-    from splitserve.model.request import RequestError
+    from splitserve.model.request_fields import RequestError
     from splitserve.tensor.device import DeviceError
 
     try:

@@ -78,9 +78,9 @@ class ChannelTable:
 
     def publish_tokens(self, entry: TokensAppended) -> None:
         subscribers, updates = self._subscribers, self._updates
-        for tag, position, token_id in entry.iterate_rows():
+        for tag, position, token_id, logprobs in entry.iterate_rows():
             for channel in subscribers.get(tag, ()):
-                update = SessionUpdate(channel.number, position, [token_id], None, None)
+                update = SessionUpdate(channel.number, position, [token_id], None, None, logprobs)
                 updates[channel.gateway_id].append(update)
 
     def flush_updates(self) -> None:

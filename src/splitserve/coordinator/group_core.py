@@ -11,7 +11,7 @@ from splitserve.coordinator.group_status import describe_group
 from splitserve.coordinator.interface import GroupEffects
 from splitserve.coordinator.prefix_index import PrefixMatch
 from splitserve.coordinator.sequence import Sequence
-from splitserve.coordinator.validation import ModelLimits, validate_worker_event
+from splitserve.coordinator.validation import ModelLimits, validate_logprobs, validate_worker_event
 from splitserve.coordinator.verifier import Outcome
 from splitserve.rpc.frame import Envelope
 from splitserve.rpc.worker_messages import Report, StepRejected, StepResult
@@ -128,10 +128,14 @@ class GroupCore:
         self._output, self._is_output_urgent = messages.GroupOutput(available_count), False
 
     def _handle_result(self, worker_id: int, result: StepResult) -> None:
+        if result.logprobs and (step := self.group.scheduler.steps.get(result.step_id)):
+            validate_logprobs(result.logprobs, step.logprob_sizes.values(), self._limits)
         output = self._output
         for sequence, outcome in self.group.handle_result(worker_id, result):
             if outcome is Outcome.AGREED:
                 run_id = self._run_ids[sequence]
+                if sequence.logprob_bytes:
+                    output.logprobs[len(output.token_ids)] = sequence.last_logprobs
                 output.add_token(run_id, sequence.tag, sequence.position, sequence.tokens[-1])
                 if finish_reason := sequence.finish_reason:
                     output.finish_reasons[run_id] = finish_reason

@@ -99,6 +99,7 @@ class GroupOutput(Message):
     tags: list[int] = []
     positions: list[int] = []
     token_ids: list[int] = []
+    logprobs: dict[int, bytes] = {}  # By row, for the tokens that have them.
     finish_reasons: dict[int, FinishReason] = {}  # By run id.
     declined_run_ids: list[int] = []  # These are over, because the pool is too full for them.
 

@@ -5,7 +5,7 @@ empty, and loads each session when its gateway subscribes again.
 """
 
 from array import array
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from splitserve.coordinator.admission import Admission
@@ -53,6 +53,11 @@ class Session:
     snapshot_count: int = 0  # Replies that wait for a commit.
     pause_reason: str | None = None
     reviewed_position: int = 0
+    logprobs: bytearray = field(default_factory=bytearray)  # Of all of `sequence`'s answer.
+
+    def copy_logprobs(self, start_position: int, end_position: int) -> bytearray:
+        size = self.sequence.logprob_bytes
+        return self.logprobs[start_position * size : end_position * size]
 
 
 class SessionTable:
@@ -107,6 +112,7 @@ class SessionTable:
         if stored:
             sequence = Sequence(stored.tag, stored.request, stored.token_ids)
             session = self._add_session(sequence, stored.cached_token_count, stored.finish_reason)
+            session.logprobs += stored.logprobs
             if sequence.finish_reason:  # The last coordinator may have stopped between two entries.
                 self._finish_session(session, sequence.finish_reason)
         self._release_requests(session_id)
@@ -120,10 +126,12 @@ class SessionTable:
             if run := runs.get(run_id):
                 self._log_opening(sessions[run.sequence.tag])
         if output.token_ids:
-            entry = TokensAppended(output.tags, output.positions, output.token_ids)
+            entry = TokensAppended(output.tags, output.positions, output.token_ids, output.logprobs)
             entry = entry.select_rows(list(map(runs.__contains__, output.run_ids)))
             for tag, token_id in zip(entry.tags, entry.token_ids, strict=True):
                 self._tokens[tag].append(token_id)
+            for row, logprobs in entry.logprobs.items():
+                sessions[entry.tags[row]].logprobs += logprobs
             self._commits.append_entry(entry, partial(self._deliver_tokens, entry))
         for run_id, reason in output.finish_reasons.items():
             if run := runs.get(run_id):
@@ -279,16 +287,18 @@ class SessionTable:
                 return
             sequence, finish_reason = session.sequence, session.finish_reason
             tag, start = sequence.tag, sequence.prompt_length
-            token_ids = sequence.tokens[start : start + self._positions[tag]].tolist()
+            position = self._positions[tag]
+            token_ids = sequence.tokens[start : start + position].tolist()
             reasons = finish_reason, None if finish_reason else self._find_pause_reason(session)
             if isinstance(command, GetSession) and command.known_tag == tag:
-                update = SessionUpdate(channel.number, len(token_ids), token_ids, *reasons)
+                logprobs = bytes(session.copy_logprobs(command.known_position, position)) or None
+                update = SessionUpdate(channel.number, position, token_ids, *reasons, logprobs)
                 self.channels.send_update(channel, update)
             else:
                 fields = sequence.request, token_ids, session.cached_token_count
-                self.channels.send_reply(
-                    channel, SessionSnapshot(channel.number, *fields, *reasons, tag)
-                )
+                snapshot = SessionSnapshot(channel.number, *fields, *reasons, tag)
+                snapshot.logprobs = session.copy_logprobs(0, position)
+                self.channels.send_reply(channel, snapshot)
             if subscribe and not finish_reason:
                 self.channels.add_subscriber(channel, tag)
 

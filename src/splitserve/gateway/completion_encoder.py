@@ -1,5 +1,6 @@
 """The objects and stream chunks of OpenAI's completions and chat completions."""
 
+import asyncio
 from collections.abc import Collection, Sequence
 
 import msgspec
@@ -9,8 +10,10 @@ from splitserve.gateway.metadata import get_prompt_ids
 from splitserve.gateway.reader import SessionReader
 from splitserve.gateway.session_ids import format_completion_id
 from splitserve.gateway.sessions import Choice
+from splitserve.model.logprobs import LogprobFormatter, Logprobs
 
 END_POSITION = "end"  # In the event id of several choices: this choice's final chunk was sent.
+LOGPROB_BATCH_SIZE = 16  # Tokens formatted in one turn of the event loop.
 
 _encode_json = msgspec.json.Encoder().encode
 
@@ -35,13 +38,15 @@ class CompletionEncoder:
         }
         self._templates = [self._build_template(index) for index in range(len(readers))]
 
-    def build_completion(self, texts: Sequence[str]) -> Json:
+    async def build_completion(self, texts: Sequence[str]) -> Json:
         """Return the response to a request without `stream`."""
         choices = []
         for index, reader in enumerate(self._readers):
             token_ids = reader.snapshot.token_ids[: reader.position]
             chunk = self._build_final_chunk(index, texts[index], token_ids)
             self._add_opening_fields(chunk)
+            if formatter := reader.logprob_formatter:
+                chunk["choices"][0]["logprobs"] = await _encode_logprobs(formatter, reader.position)
             choices += chunk["choices"]
         if self._metadata.chat:
             chunk["object"] = "chat.completion"
@@ -67,6 +72,8 @@ class CompletionEncoder:
         return self._encode_event(chunk)
 
     def encode_tokens(self, choice: Choice) -> bytes:
+        if formatter := choice.reader.logprob_formatter:
+            return self._encode_tokens_with_logprobs(choice, formatter)
         text, token_ids = choice.reader.read_batch()
         position = b"%d" % choice.reader.position
         event_id = position if len(self._templates) == 1 else self._format_event_id()
@@ -94,6 +101,13 @@ class CompletionEncoder:
 
     def encode_error(self, error: ApiError) -> bytes:
         return b"data: %b\n\n" % _encode_json(error.build_body())
+
+    def _encode_tokens_with_logprobs(self, choice: Choice, formatter: LogprobFormatter) -> bytes:
+        reader, start = choice.reader, choice.reader.position
+        text, token_ids = reader.read_batch(LOGPROB_BATCH_SIZE)
+        chunk = self._build_chunk(choice.index, reader.position, text, token_ids)
+        chunk["choices"][0]["logprobs"] = formatter.format_range(start, reader.position)
+        return self._encode_event(chunk)
 
     def _encode_event(self, chunk: Json) -> bytes:
         return b"id: %b\ndata: %b\n\n" % (self._format_event_id(), _encode_json(chunk))
@@ -147,6 +161,17 @@ class CompletionEncoder:
             "total_tokens": first.prompt_length + token_count,
             "prompt_tokens_details": {"cached_tokens": first.snapshot.cached_token_count},
         }
+
+
+async def _encode_logprobs(formatter: LogprobFormatter, token_count: int) -> Logprobs:
+    """Encode a whole answer's items in batches: it can have 100,000 alternatives."""
+    logprobs = formatter.format_range(0, 0)
+    for start in range(0, token_count, LOGPROB_BATCH_SIZE):
+        end = min(start + LOGPROB_BATCH_SIZE, token_count)
+        for name, items in formatter.format_range(start, end).items():
+            logprobs[name] += [msgspec.Raw(_encode_json(item)) for item in items]
+        await asyncio.sleep(0)
+    return logprobs
 
 
 def _summarize_choice(reader: SessionReader) -> Json:

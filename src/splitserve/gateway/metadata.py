@@ -1,5 +1,7 @@
 """What a gateway logs with a session, so that every gateway answers for it identically."""
 
+from typing import Literal
+
 import msgspec
 
 from splitserve.rpc.session_messages import SessionRequest
@@ -38,7 +40,7 @@ class SessionMetadata(msgspec.Struct, frozen=True):
     body_digest: bytes  # Detects an idempotency key that is reused for another request.
     choice_count: int = 1
     response: ResponseMetadata | None = None
-    version: int = 1
+    version: Literal[1] = 1
 
 
 def get_metadata(request: SessionRequest) -> SessionMetadata:

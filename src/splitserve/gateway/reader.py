@@ -3,6 +3,8 @@
 import asyncio
 
 from splitserve.gateway.metadata import get_metadata, get_prompt_ids
+from splitserve.gateway.session_ids import create_not_found_error, format_response_id
+from splitserve.model.logprobs import LogprobFormatter
 from splitserve.model.tokenizer import Tokenizer
 from splitserve.rpc.session_messages import FinishReason, SessionSnapshot
 
@@ -21,6 +23,11 @@ class SessionReader:
         self.metadata = get_metadata(snapshot.request)
         self.position = 0
         self._decoder = tokenizer.create_decoder(self.metadata.stop)
+        self.logprob_formatter: LogprobFormatter | None = None
+        if snapshot.request.sampling.logprob_bytes:
+            self.logprob_formatter = LogprobFormatter(
+                tokenizer, snapshot.token_ids, snapshot.logprobs, chat=self.metadata.chat
+            )
 
     @property
     def has_unread_tokens(self) -> bool:
@@ -43,6 +50,11 @@ class SessionReader:
     @property
     def prompt_length(self) -> int:
         return len(get_prompt_ids(self.snapshot.request))
+
+    def require_stored(self) -> None:
+        """Raise a 404 for a response that was created with `store` false."""
+        if (response := self.metadata.response) and not response.store:
+            raise create_not_found_error(format_response_id(self.snapshot.request.session_id))
 
     def read_batch(self, max_count: int = BATCH_SIZE) -> tuple[str, list[int]]:
         start, decoder = self.position, self._decoder

@@ -14,7 +14,8 @@ from starlette.requests import Request
 from splitserve.gateway.errors import ApiError, Json
 from splitserve.gateway.metadata import ResponseMetadata, SessionMetadata, get_metadata
 from splitserve.gateway.session_ids import MAX_CHOICE_COUNT, create_session_id, derive_session_id
-from splitserve.model.request import Generation, get_flag, get_integer, parse_generation
+from splitserve.model.request import Generation, parse_generation
+from splitserve.model.request_fields import get_flag, get_integer
 from splitserve.model.tokenizer import Tokenizer
 from splitserve.rpc.session_messages import SessionRequest
 

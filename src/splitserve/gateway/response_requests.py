@@ -9,6 +9,7 @@ from splitserve.gateway.errors import Json
 from splitserve.gateway.metadata import ResponseMetadata
 from splitserve.model import request as fields
 from splitserve.model.request import Generation, Message, MessageSyntax
+from splitserve.model.request_fields import create_error, get_flag, require_text
 from splitserve.model.tokenizer import Tokenizer
 
 MAX_METADATA_SIZE = 128 * 1024  # Well below the size of the token log's largest record.
@@ -33,7 +34,7 @@ def parse_response_request(
     """`history` is the conversation of `previous_response_id`. Raises `RequestError`."""
     fields.check_fields(body, "input", _FIELDS, _NEUTRAL_VALUES)
     messages = [*history, *_parse_input(body["input"])]
-    if instructions := fields.require_text("instructions", body.get("instructions", "")):
+    if instructions := require_text("instructions", body.get("instructions", "")):
         messages.insert(0, {"role": "system", "content": instructions})
     prompt = fields.encode_messages("input", messages, tokenizer)
     generation = fields.build_generation(body, "input", prompt, tokenizer, context_length)
@@ -43,16 +44,16 @@ def parse_response_request(
         messages_checksum=compute_checksum(messages),
         has_instructions=bool(instructions),
         previous_response_id=body.get("previous_response_id"),
-        background=fields.get_flag(body, "background"),
-        store=fields.get_flag(body, "store", default=True),
+        background=get_flag(body, "background"),
+        store=get_flag(body, "store", default=True),
         max_output_tokens=body.get("max_output_tokens"),
         user_metadata=_parse_user_metadata(body.get("metadata", {})),
     )
     if metadata.background and not metadata.store:
-        raise fields.create_error("store", "must be true if background is true")
+        raise create_error("store", "must be true if background is true")
     if (size := len(msgspec.msgpack.encode(metadata))) > MAX_METADATA_SIZE:
         problem = f"needs {size} bytes of storage beside its tokens, above {MAX_METADATA_SIZE}"
-        raise fields.create_error("input", problem)
+        raise create_error("input", problem)
     return generation, metadata
 
 
@@ -63,7 +64,7 @@ def _parse_input(value: object) -> list[Message]:
     for index, message in enumerate(messages):
         if "name" in message:
             field = f"input[{index}].name"
-            raise fields.create_error(field, "is not supported", "unsupported_parameter")
+            raise create_error(field, "is not supported", "unsupported_parameter")
     return messages
 
 
@@ -71,5 +72,5 @@ def _parse_user_metadata(value: object) -> dict[str, str]:
     try:
         user_metadata: dict[str, str] = msgspec.convert(value, _UserMetadata)
     except msgspec.ValidationError as error:
-        raise fields.create_error("metadata", f"is invalid: {error}") from None
+        raise create_error("metadata", f"is invalid: {error}") from None
     return user_metadata

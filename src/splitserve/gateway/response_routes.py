@@ -19,7 +19,8 @@ from splitserve.gateway.session_ids import (
     parse_response_id,
 )
 from splitserve.gateway.sessions import Choice, SessionClient, wait_for_texts
-from splitserve.model.request import Message, get_flag, require_text
+from splitserve.model.request import Message
+from splitserve.model.request_fields import get_flag, require_text
 from splitserve.model.tokenizer import Tokenizer
 
 
@@ -138,7 +139,7 @@ class ResponseRoutes:
 
 def _get_stored_metadata(reader: SessionReader) -> ResponseMetadata:
     """Raise a 404 for a completion's session, and for a response created with `store` false."""
-    metadata = reader.metadata.response
-    if metadata is None or not metadata.store:
+    reader.require_stored()
+    if (metadata := reader.metadata.response) is None:
         raise create_not_found_error(format_response_id(reader.snapshot.request.session_id))
     return metadata

@@ -25,7 +25,7 @@ from splitserve.gateway.response_routes import ResponseRoutes
 from splitserve.gateway.session_routes import SessionRoutes
 from splitserve.gateway.sessions import SessionClient
 from splitserve.gateway.tokenizer_routes import TokenizerRoutes
-from splitserve.model.request import RequestError
+from splitserve.model.request_fields import RequestError
 from splitserve.model.tokenizer import Tokenizer
 from splitserve.rpc.address import create_listen_error, format_address, is_loopback, parse_address
 from splitserve.rpc.tls import Credentials, require_credentials

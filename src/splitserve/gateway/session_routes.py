@@ -10,9 +10,9 @@ from splitserve.gateway.coordinators import CoordinatorPool
 from splitserve.gateway.errors import JsonResponse
 from splitserve.gateway.event_stream import EventStream
 from splitserve.gateway.reader import SessionReader
-from splitserve.gateway.session_ids import create_not_found_error, parse_completion_id
+from splitserve.gateway.session_ids import parse_completion_id
 from splitserve.gateway.sessions import SessionClient, wait_for_texts
-from splitserve.model.request import get_flag
+from splitserve.model.request_fields import get_flag
 from splitserve.model.tokenizer import Tokenizer
 
 
@@ -54,7 +54,7 @@ class SessionRoutes:
 
         choices = await self._sessions.resume_choices(request, session_ids)
         for choice, position in zip(choices, positions, strict=True):
-            _require_stored(choice.reader)
+            choice.reader.require_stored()
             await choice.reader.read_text(position)
             if choice.reader.position != position and (position or not choice.close_if_finished()):
                 expected = f"at most {choice.reader.position} for choice {choice.index}"
@@ -76,8 +76,10 @@ class SessionRoutes:
     async def _fetch_sessions(
         self, request: Request, session_ids: Sequence[str]
     ) -> list[SessionReader]:
-        fetch_session = self._sessions.fetch_session
-        return [_require_stored(await fetch_session(request, id_)) for id_ in session_ids]
+        readers = [await self._sessions.fetch_session(request, id_) for id_ in session_ids]
+        for reader in readers:
+            reader.require_stored()
+        return readers
 
     async def _create_sessions(self, request: Request, *, chat: bool) -> Response:
         body = requests.parse_body(await request.body())
@@ -91,14 +93,7 @@ class SessionRoutes:
         encoder = CompletionEncoder([choice.reader for choice in choices])
         if is_streamed:
             return EventStream(request, choices, encoder)
-        return JsonResponse(encoder.build_completion(await wait_for_texts(choices)))
-
-
-def _require_stored(reader: SessionReader) -> SessionReader:
-    """Raise a 404 for the session of a response that was created with `store` false."""
-    if (response := reader.metadata.response) and not response.store:
-        raise create_not_found_error(reader.snapshot.request.session_id)
-    return reader
+        return JsonResponse(await encoder.build_completion(await wait_for_texts(choices)))
 
 
 def _parse_positions(field: str, text: str, choice_count: int) -> list[int | None]:

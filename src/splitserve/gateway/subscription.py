@@ -94,8 +94,8 @@ class Subscription(Exchange):
         # Once the session has existed, `OpenSession` could recreate it after a deletion.
         if self._request is not None and self._snapshot is None:
             return OpenSession(channel, self._request)
-        known_tag = self._snapshot.tag if self._snapshot else 0
-        return GetSession(channel, self._session_id, self._tenant, True, known_tag)
+        known = (self._snapshot.tag, len(self._snapshot.token_ids)) if self._snapshot else (0, 0)
+        return GetSession(channel, self._session_id, self._tenant, True, *known)
 
     def handle_reply(self, reply: Reply) -> None:
         snapshot = self._snapshot
@@ -154,6 +154,9 @@ class Subscription(Exchange):
             new_ids = new_ids[len(overlap) :]
         if new_ids:
             known_ids += new_ids
+            if reply.logprobs:
+                new_size = len(new_ids) * snapshot.request.sampling.logprob_bytes
+                snapshot.logprobs.extend(reply.logprobs[-new_size:])
             if self.metrics is not None:
                 self.metrics.record_tokens(len(new_ids))
         snapshot.pause_reason = reply.pause_reason

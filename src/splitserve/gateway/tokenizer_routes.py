@@ -8,6 +8,7 @@ from splitserve.gateway.coordinators import CoordinatorPool
 from splitserve.gateway.errors import Json, JsonResponse
 from splitserve.gateway.requests import check_model, parse_body
 from splitserve.model import request as fields
+from splitserve.model.request_fields import get_flag, require_text
 from splitserve.model.tokenizer import Tokenizer
 
 
@@ -48,10 +49,10 @@ class TokenizerRoutes:
         else:
             fields.check_fields(body, "prompt", {"return_token_strs", "add_special_tokens"})
             token_ids = tokenizer.encode_text(
-                fields.require_text("prompt", body["prompt"]),
-                add_special_tokens=fields.get_flag(body, "add_special_tokens", default=True),
+                require_text("prompt", body["prompt"]),
+                add_special_tokens=get_flag(body, "add_special_tokens", default=True),
             )
         token_texts = None
-        if fields.get_flag(body, "return_token_strs"):
+        if get_flag(body, "return_token_strs"):
             token_texts = [tokenizer.decode_tokens([token_id]) for token_id in token_ids]
         return {"count": len(token_ids), "tokens": token_ids, "token_strs": token_texts}

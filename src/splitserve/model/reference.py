@@ -5,12 +5,13 @@ It shares the graph and the kernels with the cluster, but no scheduler, RPC, log
 
 import sys
 from array import array
-from collections.abc import Iterator
-from typing import Any, TypedDict
+from collections.abc import Iterator, Sequence
+from typing import Any, NotRequired, TypedDict
 
 import numpy as np
 
 from splitserve.model.loader import DEFAULT_BLOCK_SIZE, load_model
+from splitserve.model.logprobs import LogprobFormatter, Logprobs
 from splitserve.model.request import Generation, parse_generation
 from splitserve.model.shard import Shard
 from splitserve.model.tokenizer import load_tokenizer
@@ -23,6 +24,7 @@ _PREFILL_ROW_COUNT = 256
 class Completion(TypedDict):
     token_ids: list[int]
     text: str
+    logprobs: NotRequired[Logprobs]
 
 
 def load_shard(device: Device, shard: Shard) -> str:
@@ -53,13 +55,18 @@ class Reference:
         """Answer a completion body, or a chat body if it has `messages`. Raises `RequestError`."""
         generation = self._parse_request(body)
         decoder = self._tokenizer.create_decoder(generation.stop)
-        token_ids, pieces = [], []
-        for token_id in self._generate_tokens(generation):
+        token_ids, pieces, logprobs = [], [], bytearray()
+        for token_id, token_logprobs in self._generate_tokens(generation):
             token_ids.append(token_id)
+            logprobs += token_logprobs
             pieces.append(decoder.push_token(token_id))
             if decoder.stopped or token_id in generation.stop_token_ids:
                 break
-        return {"token_ids": token_ids, "text": "".join(pieces) + decoder.flush_text()}
+        completion = Completion(token_ids=token_ids, text="".join(pieces) + decoder.flush_text())
+        if logprobs:
+            formatter = LogprobFormatter(self._tokenizer, token_ids, logprobs, chat=_is_chat(body))
+            completion["logprobs"] = formatter.format_range(0, len(token_ids))
+        return completion
 
     def predict_tokens(self, body: dict[str, Any], answer_ids: list[int]) -> Iterator[int]:
         """Yield, for each index of `answer_ids`, the token that follows the ones before it.
@@ -70,36 +77,47 @@ class Reference:
         generation = self._parse_request(body)
         self._compute_prefix(generation.prompt[:-1])
         inputs = [generation.prompt[-1], *answer_ids][:-1]
-        sampling = generation.sampling.encode()
+        record = generation.sampling.encode(generation.prompt)
+        penalized_ids = array("i", answer_ids if generation.sampling.has_penalties else ())
         for start in range(0, len(inputs), _PREFILL_ROW_COUNT):
-            yield from self._run_tokens(inputs[start : start + _PREFILL_ROW_COUNT], sampling)
+            end = min(start + _PREFILL_ROW_COUNT, len(inputs))
+            records = [record + penalized_ids[:index].tobytes() for index in range(start, end)]
+            yield from self._run_tokens(inputs[start:end], records)[0]
 
     def _parse_request(self, body: dict[str, Any]) -> Generation:
         return parse_generation(
             body,
             self._tokenizer,
-            chat=body.get("messages") is not None,
+            chat=_is_chat(body),
             context_length=self._tokenizer.context_length,
         )
 
-    def _generate_tokens(self, generation: Generation) -> Iterator[int]:
+    def _generate_tokens(self, generation: Generation) -> Iterator[tuple[int, bytes]]:
+        """Yield each token id with its encoded log probabilities."""
         # The prompt's last token always runs, because its logits are not kept.
         *prefix, token_id = generation.prompt
         self._compute_prefix(prefix)
-        sampling = generation.sampling.encode()
+        record = generation.sampling.encode(generation.prompt)
         for _ in range(generation.max_tokens):
-            [token_id] = self._run_tokens([token_id], sampling)
-            yield token_id
+            [token_id], logprobs = self._run_tokens([token_id], [record])
+            yield token_id, logprobs
+            if generation.sampling.has_penalties:
+                record += array("i", [token_id]).tobytes()
 
     def _compute_prefix(self, token_ids: list[int]) -> None:
         """Make `token_ids` the sequence whose KV the pool holds."""
         shared_count = _count_shared_tokens(self._computed_tokens, token_ids)
         del self._computed_tokens[shared_count:]
         for start in range(shared_count, len(token_ids), _PREFILL_ROW_COUNT):
-            self._run_tokens(token_ids[start : start + _PREFILL_ROW_COUNT], sampling=None)
+            self._run_tokens(token_ids[start : start + _PREFILL_ROW_COUNT], records=())
 
-    def _run_tokens(self, token_ids: list[int], sampling: bytes | None) -> list[int]:
-        """Append `token_ids` to the sequence. With `sampling`, return the token after each."""
+    def _run_tokens(
+        self, token_ids: list[int], records: Sequence[bytes]
+    ) -> tuple[list[int], bytes]:
+        """Append `token_ids` to the sequence. Return the sampled ids and their log probabilities.
+
+        `records` is empty, or has one sampling record per token.
+        """
         start, row_count = len(self._computed_tokens), len(token_ids)
         batch = Batch(
             inputs=np.array(token_ids, np.int32).tobytes(),
@@ -107,12 +125,17 @@ class Reference:
             table_indices=np.zeros(row_count, np.int32),
             block_tables=self._block_tables,
             write_mask=np.ones(row_count, np.bool_),
-            output_rows=np.arange(row_count if sampling else 0, dtype=np.int32),
-            sampling=[sampling] * row_count if sampling else [],
+            output_rows=np.arange(len(records), dtype=np.int32),
+            sampling=records,
         )
         output = self._device.run_graph(self._graph, batch)
         self._computed_tokens += token_ids
-        return array("i", output).tolist()
+        token_bytes = 4 * len(records)
+        return array("i", output[:token_bytes]).tolist(), output[token_bytes:]
+
+
+def _is_chat(body: dict[str, Any]) -> bool:
+    return body.get("messages") is not None
 
 
 def _count_shared_tokens(left: list[int], right: list[int]) -> int:

@@ -5,7 +5,6 @@ A null field is the same as an absent one. Messages never quote a prompt.
 
 import json
 import reprlib
-import secrets
 from collections.abc import Mapping, Set
 from dataclasses import dataclass
 from typing import Annotated, Any
@@ -13,17 +12,18 @@ from typing import Annotated, Any
 import msgspec
 
 from splitserve.model.chat_template import ChatTemplateError
+from splitserve.model.request_fields import create_error, get_flag, get_integer, require_text
+from splitserve.model.sampling_fields import SAMPLING_FIELDS, parse_sampling
 from splitserve.model.tokenizer import Tokenizer
 from splitserve.tensor.sampling import SamplingParams
 
 DEFAULT_COMPLETION_TOKENS = 16  # OpenAI's default. A chat may fill the context.
 MAX_STOP_COUNT = 16
 MAX_STOP_LENGTH = 256
-# A smaller temperature or top_p selects the largest logit, and could round to 0 in float32.
-_GREEDY_THRESHOLD = 1e-6
+MAX_LOGPROB_BYTES = 2**20  # Per session: a takeover loads them, and a resume sends them at once.
 
 _ROLES = {"system": "system", "developer": "system", "user": "user", "assistant": "assistant"}
-_GENERATION_FIELDS = frozenset(("ignore_eos", *SamplingParams.__struct_fields__))
+_GENERATION_FIELDS = SAMPLING_FIELDS | {"ignore_eos"}
 _MAX_TOKENS_FIELDS = ("max_output_tokens", "max_completion_tokens")
 # These fields do not affect the tokens. The gateway validates those that it uses.
 _TRANSPORT_FIELDS = {
@@ -46,20 +46,15 @@ _NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
     "add_generation_prompt": (True,),
     "best_of": (1,),
     "echo": (False,),
-    "frequency_penalty": (0,),
     "function_call": ("none", "auto"),
     "functions": ([],),
     "include_stop_str_in_output": (False,),
-    "logit_bias": ({},),
     "logprobs": (False,),
-    "min_p": (0,),
     "min_tokens": (0,),
     "mirostat": (0,),
     "modalities": (["text"],),
     "n": (1,),
-    "presence_penalty": (0,),
     "repeat_penalty": (1,),
-    "repetition_penalty": (1,),
     "response_format": ({"type": "text"},),
     "skip_special_tokens": (True,),
     "stop_token_ids": ([],),
@@ -85,16 +80,6 @@ class MessageSyntax:
 _CHAT_SYNTAX = MessageSyntax("messages", ("text",))
 
 
-class RequestError(Exception):
-    """An invalid request. `message` names `field`, and `code` names the cause."""
-
-    def __init__(self, field: str, code: str, message: str) -> None:
-        super().__init__(message)
-        self.field = field
-        self.code = code
-        self.message = message
-
-
 @dataclass(frozen=True)
 class Generation:
     """Everything in a request that determines the answer."""
@@ -112,7 +97,8 @@ def parse_generation(
     """Validate and tokenize a request body, or raise `RequestError`."""
     body = {field: value for field, value in body.items() if value is not None}
     prompt_field = "messages" if chat else "prompt"
-    check_fields(body, prompt_field, {"max_tokens", "max_completion_tokens", "stop"})
+    route_fields = {"max_tokens", "max_completion_tokens", "stop", "logprobs"}
+    check_fields(body, prompt_field, route_fields | {"top_logprobs"} if chat else route_fields)
     if chat:
         prompt = encode_messages("messages", parse_messages(body["messages"]), tokenizer)
     else:
@@ -143,78 +129,26 @@ def build_generation(
     context_length: int,
 ) -> Generation:
     """Validate the tokenized `prompt` and the parameters of a body that passed `check_fields`."""
-    sampling = _parse_sampling(body, tokenizer.vocab_size)
+    chat = prompt_field != "prompt"
+    sampling = parse_sampling(body, tokenizer.vocab_size, chat=chat)
     stop = _parse_stop(body.get("stop", []))
     stop_token_ids = () if get_flag(body, "ignore_eos") else tokenizer.eos_token_ids
     _check_prompt_length(prompt_field, len(prompt), context_length)
     check_token_ids(prompt_field, prompt, tokenizer.vocab_size)
-    default_max_tokens = DEFAULT_COMPLETION_TOKENS if prompt_field == "prompt" else context_length
-    max_tokens = _parse_max_tokens(body, default_max_tokens, len(prompt), context_length)
+    default = context_length if chat else DEFAULT_COMPLETION_TOKENS
+    max_tokens = _parse_max_tokens(body, default, sampling, len(prompt), context_length)
     return Generation(prompt, sampling, max_tokens, stop_token_ids, stop)
-
-
-def create_error(field: str, problem: str, code: str = "invalid_value") -> RequestError:
-    # The name of an unknown field is client input, of any length and possibly not encodable.
-    field = field[:100].encode(errors="replace").decode()
-    return RequestError(field, code, f"{field} {problem}")
 
 
 def _require_neutral_value(field: str, value: object, neutral_values: tuple[object, ...]) -> None:
     if not neutral_values:
         raise create_error(field, "is not a supported parameter", "unsupported_parameter")
     for neutral in neutral_values:
-        # In Python 0 == False, but `logprobs: 0` requests the sampled token's log probability.
+        # In Python 0 == False, but in a request they differ.
         if value == neutral and isinstance(value, bool) == isinstance(neutral, bool):
             return
     expected = " or ".join(map(json.dumps, neutral_values))
     raise create_error(field, f"supports only the value {expected}", "unsupported_parameter")
-
-
-def get_flag(values: dict[str, Any], field: str, *, default: bool = False) -> bool:
-    """Return an optional boolean. `field` is a dotted path that ends with its key in `values`."""
-    value = values.get(field.rpartition(".")[2])
-    if not isinstance(value, bool | None):
-        raise create_error(field, f"must be a boolean, got {reprlib.repr(value)}")
-    return default if value is None else value
-
-
-def get_integer(body: dict[str, Any], field: str, default: int, minimum: int, maximum: int) -> int:
-    value = body.get(field, default)
-    if type(value) is not int or not minimum <= value <= maximum:
-        raise create_error(
-            field, f"must be an integer from {minimum} to {maximum}, got {reprlib.repr(value)}"
-        )
-    return value
-
-
-def _get_number(body: dict[str, Any], field: str, default: float, maximum: float) -> float:
-    value = body.get(field, default)
-    if type(value) not in (int, float) or not 0 <= value <= maximum:
-        raise create_error(
-            field, f"must be a number from 0 to {maximum}, got {reprlib.repr(value)}"
-        )
-    return float(value)
-
-
-def require_text(field: str, value: object) -> str:
-    if not isinstance(value, str):
-        raise create_error(field, "must be a string")
-    try:
-        value.encode()
-    except UnicodeEncodeError as error:
-        raise create_error(field, f"has an unpaired surrogate at index {error.start}") from None
-    return value
-
-
-def _parse_sampling(body: dict[str, Any], vocab_size: int) -> SamplingParams:
-    temperature = _get_number(body, "temperature", default=1, maximum=2)
-    top_p = _get_number(body, "top_p", default=1, maximum=1)
-    top_k = get_integer(body, "top_k", 0, -1, 2**31 - 1)
-    # A chosen seed is reported to the client; 53 bits are exact in every JSON parser.
-    seed = get_integer(body, "seed", secrets.randbits(53), -(2**63), 2**64 - 1)
-    if min(temperature, top_p) < _GREEDY_THRESHOLD:
-        return SamplingParams(temperature=0.0, seed=seed)
-    return SamplingParams(temperature, top_p, top_k if 0 < top_k < vocab_size else 0, seed)
 
 
 def _parse_stop(value: object) -> tuple[str, ...]:
@@ -230,11 +164,18 @@ def _parse_stop(value: object) -> tuple[str, ...]:
 
 
 def _parse_max_tokens(
-    body: dict[str, Any], default: int, prompt_length: int, context_length: int
+    body: dict[str, Any],
+    default: int,
+    sampling: SamplingParams,
+    prompt_length: int,
+    context_length: int,
 ) -> int:
     field = next((field for field in _MAX_TOKENS_FIELDS if field in body), "max_tokens")
     available = context_length - prompt_length
-    max_tokens = get_integer(body, field, min(default, available), 1, 2**31 - 1)
+    logprob_limit = (
+        MAX_LOGPROB_BYTES // sampling.logprob_bytes if sampling.logprob_bytes else available
+    )
+    max_tokens = get_integer(body, field, min(default, available, logprob_limit), 1, 2**31 - 1)
     if body.get("max_tokens", max_tokens) != max_tokens:
         raise create_error("max_tokens", "differs from max_completion_tokens; set only one")
     if max_tokens > available:
@@ -243,6 +184,12 @@ def _parse_max_tokens(
             f"is {max_tokens}, but a prompt of {prompt_length} tokens leaves {available} "
             f"within the context length of {context_length}",
             "context_length_exceeded",
+        )
+    if max_tokens > logprob_limit:
+        raise create_error(
+            field,
+            f"is {max_tokens}, but an answer with the log probabilities of {sampling.top_logprobs} "
+            f"alternatives is limited to {logprob_limit} tokens",
         )
     return max_tokens
 

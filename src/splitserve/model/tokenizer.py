@@ -139,6 +139,13 @@ class Tokenizer:
         """Decode a whole prompt. Unlike in an answer, special tokens are spelled out."""
         return b"".join(map(self._spellings.__getitem__, token_ids)).decode(errors="replace")
 
+    def get_spelling(self, token_id: int) -> bytes:
+        return self._spellings[token_id]
+
+    def get_text_bytes(self, token_id: int) -> bytes:
+        """Return what the token adds to an answer: nothing if it is a special token."""
+        return self._token_bytes[token_id]
+
     def create_decoder(self, stop: Sequence[str] = ()) -> TextDecoder:
         return TextDecoder(self._token_bytes, stop)
 

@@ -25,7 +25,7 @@ class Message(msgspec.Struct, array_like=True, tag=True, gc=False):
     pass
 
 
-class SessionRequest(msgspec.Struct, frozen=True):
+class SessionRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Everything that determines a session's tokens. The token log stores it."""
 
     session_id: str  # Chosen by the gateway, so that a repeated `OpenSession` is recognized.
@@ -60,6 +60,7 @@ class GetSession(Message):
     # If this is the session's tag, a `SessionUpdate` from position 0 replaces the snapshot, so
     # that a takeover does not send every prompt back to the gateways.
     known_tag: int = 0
+    known_position: int = 0  # That update has only the log probabilities after this position.
 
 
 class FinishSession(Message):
@@ -129,9 +130,10 @@ class SessionSnapshot(Message):
     finish_reason: FinishReason | None
     pause_reason: str | None
     tag: int = 0  # Unlike the session id, it is never reused.
+    logprobs: bytearray = bytearray()  # `SamplingParams.logprob_bytes` for each token.
 
 
-class SessionUpdate(msgspec.Struct, array_like=True, gc=False):
+class SessionUpdate(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):
     """Newly committed tokens or a new status. A `finish_reason` ends the subscription."""
 
     channel: int
@@ -139,6 +141,7 @@ class SessionUpdate(msgspec.Struct, array_like=True, gc=False):
     token_ids: list[int]  # A stop token is included.
     finish_reason: FinishReason | None
     pause_reason: str | None
+    logprobs: bytes | None = None  # They end with those of the token at `position`.
 
 
 class SessionUpdates(Message):

@@ -28,7 +28,7 @@ BASE_BYTES = _BASE.size
 HEADER_BYTES = _BASE.size + _EXTENSION.size
 
 
-class SamplingParams(msgspec.Struct, frozen=True, omit_defaults=True):
+class SamplingParams(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """With the logits and the earlier tokens, these values determine the sampled token."""
 
     temperature: float = 1.0  # 0 selects the largest logit.

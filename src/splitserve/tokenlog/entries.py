@@ -1,7 +1,7 @@
 """What a coordinator appends to the token log, and what it reads back."""
 
 from collections.abc import Iterator
-from itertools import compress
+from itertools import accumulate, compress
 
 import msgspec
 
@@ -24,11 +24,15 @@ class TokensAppended(Entry, frozen=True, tag=1):
     tags: list[int]
     positions: list[int]  # Each includes its token, so a session's first is 1.
     token_ids: list[int]
+    logprobs: dict[int, bytes] = {}  # By row, for the tokens that have them.
 
-    def iterate_rows(self) -> Iterator[tuple[int, int, int]]:
-        return zip(self.tags, self.positions, self.token_ids, strict=True)
+    def iterate_rows(self) -> Iterator[tuple[int, int, int, bytes | None]]:
+        logprobs = map(self.logprobs.get, range(len(self.tags)))
+        return zip(self.tags, self.positions, self.token_ids, logprobs, strict=True)
 
     def extend_rows(self, later: "TokensAppended") -> None:
+        for row, logprobs in later.logprobs.items():
+            self.logprobs[len(self.tags) + row] = logprobs
         self.tags.extend(later.tags)
         self.positions.extend(later.positions)
         self.token_ids.extend(later.token_ids)
@@ -37,7 +41,10 @@ class TokensAppended(Entry, frozen=True, tag=1):
         if all(selectors):
             return self
         columns = self.tags, self.positions, self.token_ids
-        return TokensAppended(*(list(compress(column, selectors)) for column in columns))
+        tags, positions, token_ids = (list(compress(column, selectors)) for column in columns)
+        new_rows = list(accumulate(selectors, initial=0))
+        logprobs = {new_rows[row]: data for row, data in self.logprobs.items() if selectors[row]}
+        return TokensAppended(tags, positions, token_ids, logprobs)
 
 
 class SessionFinished(Entry, frozen=True, tag=2):
@@ -65,3 +72,4 @@ class StoredSession(msgspec.Struct):
     cached_token_count: int
     token_ids: list[int]
     finish_reason: FinishReason | None
+    logprobs: bytes = b""  # `SamplingParams.logprob_bytes` for each token.

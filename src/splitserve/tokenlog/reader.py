@@ -150,8 +150,18 @@ class SnapshotReader:
         if output.start:
             raise DamagedRecordError(f"session tag {tag} lacks its first {output.start} tokens")
         request = msgspec.structs.replace(header.request, prompt=prompt)
+        if len(output.logprobs) != len(output.token_ids) * request.sampling.logprob_bytes:
+            raise DamagedRecordError(
+                f"session tag {tag} has {len(output.logprobs)} bytes of log probabilities for "
+                f"{len(output.token_ids)} tokens"
+            )
         return StoredSession(
-            tag, request, header.cached_token_count, output.token_ids, output.finish_reason
+            tag,
+            request,
+            header.cached_token_count,
+            output.token_ids,
+            output.finish_reason,
+            output.logprobs,
         )
 
 

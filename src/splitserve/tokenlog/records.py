@@ -36,13 +36,14 @@ class StateRecord(Record):
     cluster_state: bytes
 
 
-class Segment(Record):
+class Segment(Record, omit_defaults=True):
     """Consecutive generated tokens of one session, and its finish reason if it ends with them."""
 
     tag: int
     start: int = 0  # The number of tokens before `token_ids`. Meaningless if that is empty.
     token_ids: list[int] = []
     finish_reason: FinishReason | None = None
+    logprobs: bytes = b""  # The same number of bytes for each token.
 
     @property
     def end(self) -> int:
@@ -61,11 +62,22 @@ class Segment(Record):
             )
         self.token_ids += token_ids[len(overlap) :]
 
+    def slice_tokens(self, offset: int, max_count: int) -> "Segment":
+        """Return up to `max_count` tokens of a non-empty segment, from index `offset`."""
+        size, end = len(self.logprobs) // len(self.token_ids), offset + max_count
+        reason = self.finish_reason if end >= len(self.token_ids) else None
+        logprobs = self.logprobs[offset * size : end * size]
+        return Segment(self.tag, self.start + offset, self.token_ids[offset:end], reason, logprobs)
+
     def merge_segment(self, later: "Segment") -> None:
         if later.start == self.start + len(self.token_ids):
             self.token_ids += later.token_ids
+            self.logprobs += later.logprobs
         elif later.token_ids:
+            overlap_count = self.end - later.start if self.token_ids else 0
             self.extend_tokens(later.start, later.token_ids)
+            if later.logprobs:
+                self.logprobs += later.slice_tokens(overlap_count, len(later.token_ids)).logprobs
         self.finish_reason = self.finish_reason or later.finish_reason
 
 
@@ -76,7 +88,7 @@ class SegmentMap(dict[int, Segment]):
         return self.setdefault(tag, Segment(tag))
 
 
-class BatchRecord(Record):
+class BatchRecord(Record, omit_defaults=True):
     """What one transaction generated, for all sessions. A checkpoint replaces it with segments."""
 
     segments: list[Segment]  # The finish reasons.
@@ -84,6 +96,7 @@ class BatchRecord(Record):
     # Plane `i` has byte `i` of each `TOKEN_ROW`, or one byte if that is the same in all rows.
     # etcd's JSON interface is slow per byte, and most planes are constant.
     token_planes: list[bytes] = []
+    logprobs: dict[int, bytes] = {}  # By tag: those of all of the session's rows.
 
 
 class HeaderRecord(Record):

@@ -33,6 +33,14 @@ def pack_tokens(tokens: TokensAppended) -> list[bytes]:
     return [plane[:1] if plane == plane[:1] * len(plane) else plane for plane in planes]
 
 
+def pack_logprobs(tokens: TokensAppended) -> dict[int, bytes]:
+    """Return `BatchRecord.logprobs`."""
+    parts: dict[int, list[bytes]] = {}
+    for row, logprobs in tokens.logprobs.items():
+        parts.setdefault(tokens.tags[row], []).append(logprobs)
+    return {tag: b"".join(items) for tag, items in parts.items()}
+
+
 def unpack_tokens(planes: list[bytes]) -> TokenRows:
     sizes = [len(plane) for plane in planes]
     row_count = max(sizes, default=0)
@@ -49,6 +57,7 @@ class LogTail:
         self.frozen = SegmentMap()  # What the running checkpoint has yet to commit.
         self._recent = SegmentMap()  # Follows `frozen`.
         self._ungrouped_rows = bytearray()  # Follows `_recent`.
+        self._ungrouped_logprobs: dict[int, bytearray] = {}  # By tag, for those rows.
         self._removed_tags: list[int] = []  # Those that may have ungrouped rows.
 
     def has_segment(self, tag: int) -> bool:
@@ -59,6 +68,8 @@ class LogTail:
         for segment in record.segments:
             self._recent[segment.tag].merge_segment(segment)
         self._ungrouped_rows += unpack_tokens(record.token_planes).tobytes()
+        for tag, logprobs in record.logprobs.items():
+            self._ungrouped_logprobs.setdefault(tag, bytearray()).extend(logprobs)
         self._removed_tags += record.removed_tags
         for tag in record.removed_tags:
             self.frozen.pop(tag, None)
@@ -97,6 +108,9 @@ class LogTail:
             for tag, position, start, end in zip(
                 tags[starts].tolist(), positions[starts].tolist(), starts, ends, strict=True
             ):
-                self._recent[tag].merge_segment(Segment(tag, position - 1, token_ids[start:end]))
+                segment = Segment(tag, position - 1, token_ids[start:end])
+                if tag in self._ungrouped_logprobs:
+                    segment.logprobs = bytes(self._ungrouped_logprobs.pop(tag))
+                self._recent[tag].merge_segment(segment)
         while self._removed_tags:
             self._recent.pop(self._removed_tags.pop(), None)

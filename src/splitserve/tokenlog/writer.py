@@ -31,7 +31,7 @@ from splitserve.tokenlog.records import (
     SegmentMap,
     StateRecord,
 )
-from splitserve.tokenlog.tail import LogTail, pack_tokens
+from splitserve.tokenlog.tail import LogTail, pack_logprobs, pack_tokens
 from splitserve.tokenlog.transaction import FencedTransaction
 
 CHECKPOINT_INTERVAL_S = 5.0
@@ -42,6 +42,7 @@ MAX_TOKEN_COUNT = 8000
 MAX_ENTRY_OPERATION_COUNT = 40
 MAX_ENTRY_BYTE_COUNT = 256 * 1024
 MAX_RECORD_SIZE = 1024 * 1024
+MAX_LOGPROB_SEGMENT_LENGTH = 512  # Tokens, of up to 164 bytes each.
 MAX_CHECKPOINT_COUNT = 16  # Two operations each.
 # Removing a session takes as many operations as opening it, so cleanup keeps up at any load.
 MAX_CLEANUP_OPERATION_COUNT = 48
@@ -101,6 +102,7 @@ class LogWriter:
         self._had_cleanup = False
         self._checkpoint_time = 0.0
         self._checkpoint_tags: list[int] = []
+        self._checkpoint_offset = 0  # The tokens already written of the last tag in that list.
         self._checkpoint_sequence: int | None = None  # Earlier batch records are being replaced.
         self._has_batch_records = False
 
@@ -134,7 +136,8 @@ class LogWriter:
         batch.has_maintenance = len(batch.operations) > entry_operation_count
         if batch.tokens.tags or batch.finishes or batch.removed_tags:
             finishes = list(batch.finishes.values())
-            batch.record = BatchRecord(finishes, batch.removed_tags, pack_tokens(batch.tokens))
+            planes, logprobs = pack_tokens(batch.tokens), pack_logprobs(batch.tokens)
+            batch.record = BatchRecord(finishes, batch.removed_tags, planes, logprobs)
             batch.put_record(self._keys.get_batch_key(batch.leader.sequence), batch.record)
 
     def complete_batch(self, batch: Batch) -> None:
@@ -198,6 +201,7 @@ class LogWriter:
                 )
             positions[tag] = position
         batch.tokens.extend_rows(entry)
+        batch.byte_count += sum(map(len, entry.logprobs.values()))  # Reserved for the batch record.
         return True
 
     def _add_session(self, batch: Batch, entry: SessionOpened, now: float) -> bool:
@@ -269,11 +273,18 @@ class LogWriter:
             if batch.byte_count > 2 * MAX_ENTRY_BYTE_COUNT:
                 return
             tag = self._checkpoint_tags.pop()
+            offset, self._checkpoint_offset = self._checkpoint_offset, 0
             if index := self._catalog.sessions.get(tag):
                 segment = self.tail.frozen[tag]
+                if segment.logprobs:
+                    segment = segment.slice_tokens(offset, MAX_LOGPROB_SEGMENT_LENGTH)
                 start = segment.start if segment.token_ids else None
-                index.write_time = now
                 batch.put_record(self._keys.get_segment_key(tag, start), segment)
+                if segment.end < self.tail.frozen[tag].end:  # The next transaction continues.
+                    self._checkpoint_tags.append(tag)
+                    self._checkpoint_offset = offset + len(segment.token_ids)
+                    return
+                index.write_time = now
                 batch.put_record(self._keys.get_index_key(tag), index)
                 batch.checkpointed_tags.append(tag)
         end_key = self._keys.get_batch_key(self._checkpoint_sequence)
