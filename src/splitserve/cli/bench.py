@@ -3,7 +3,6 @@
 import contextlib
 import dataclasses
 import logging
-import os
 import re
 import secrets
 import tempfile
@@ -13,8 +12,6 @@ from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
-import msgspec
-import typer
 from typer import Argument, Option
 
 from splitserve.bench.target import Target, load_local_target
@@ -106,6 +103,7 @@ def run_bench(
     from splitserve.bench.fault_scheduler import ACTIONS, ROLE_WEIGHTS, FaultSettings
     from splitserve.bench.processes import list_history_paths
     from splitserve.bench.workload import WORKLOADS
+    from splitserve.cli.bench_check import check_files
 
     if sum(map(bool, (profile, directory, urls, check))) > 1:
         raise UserError("--profile, --dir, --url and --check are mutually exclusive")
@@ -113,7 +111,7 @@ def run_bench(
         raise UserError("history files are required with --check, and only then")
     part = _parse_part(part_text)
     if files:
-        _check_files(files, part, model, jobs, skip_tokens, as_json)
+        check_files(files, part, model, jobs, skip_tokens, as_json)
         return
     if trace and (workload or sessions or token_offset):
         raise UserError("--workload, --sessions and --token-offset do not apply to --trace")
@@ -173,7 +171,7 @@ def run_bench(
                 f"--workload {workload} needs {key_count} API keys, got {len(target.api_keys)}"
             )
         _record_history(target, settings, trace, trace_speed, paths)
-    _check_files(paths, part, None, jobs, skip_tokens, as_json)
+    check_files(paths, part, None, jobs, skip_tokens, as_json)
 
 
 def _parse_part(text: str) -> "Part":
@@ -238,53 +236,3 @@ def _record_history(
     configure_process()
     logger.info("recording to %s with seed %d", ", ".join(map(str, paths)), settings.seed)
     record_run(target, settings, vocab_size, paths)
-
-
-def _check_files(
-    paths: list[Path],
-    part: "Part",
-    model: str | None,
-    jobs: int | None,
-    skip_tokens: bool,
-    as_json: bool,
-) -> None:
-    """Of one part among several, check only the tokens: the other checks need every file."""
-    from splitserve.bench.checker import check_history
-    from splitserve.bench.history import read_history
-    from splitserve.bench.report import build_report
-    from splitserve.bench.report_text import print_report, print_violations
-    from splitserve.bench.token_checker import check_tokens
-
-    history = read_history(*paths)
-    start, stop = part.get_bounds(history.start.session_count)
-    recorded_start, recorded_stop = history.start.client_bounds
-    if start < recorded_start or stop > recorded_stop:
-        raise UserError(
-            f"the files have clients {recorded_start} to {recorded_stop - 1}, expected {start} to "
-            f"{stop - 1}; pass the other history files or --part"
-        )
-    turns = [turn for turn in history.turns if start <= turn.client_index < stop]
-    violations = []
-    if not skip_tokens:
-        model = model or history.start.model
-        # Each process holds the whole model, which is known to be small only if it is synthetic.
-        default_jobs = os.cpu_count() if model.startswith("synthetic:") else None
-        logger.info("comparing %d turns with the reference", len(turns))
-        violations = list(check_tokens(model, turns, jobs or default_jobs or 1))
-    if part.count == 1:
-        violations += check_history(history)
-        report = build_report(history, violations, has_token_check=not skip_tokens)
-        (_print_json if as_json else print_report)(report)
-    elif not skip_tokens:
-        token_count = sum(turn.token_count for turn in turns)
-        if as_json:
-            _print_json({"token_count": token_count, "violations": violations})
-        else:
-            print(f"Compared the {token_count} tokens of clients {start} to {stop - 1}")
-            print_violations(violations)
-    if violations:
-        raise typer.Exit(1)
-
-
-def _print_json(value: object) -> None:
-    typer.echo(msgspec.json.format(msgspec.json.encode(value)))
