@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import subprocess
-import sys
 
 import pytest
 
@@ -14,18 +13,12 @@ from splitserve.rpc.tls import create_credentials
 from splitserve.rpc.worker_messages import FromWorker, Hello
 from splitserve.worker.peer_messages import ToWorker
 from tests.formats.contents import ENVELOPES, SAMPLE_DIRECTORY
-
-OTHER_RELEASE_CODE = """
-from splitserve.rpc import frame
-frame.PROTOCOL_VERSION, frame.PREAMBLE = 99, frame.MAGIC + bytes([99])
-from splitserve.cli.main import main
-main()
-"""
+from tests.system.harness import get_faulty_program
 
 
 @contextlib.contextmanager
 def start_worker_of_other_release(*arguments):
-    command = [sys.executable, "-c", OTHER_RELEASE_CODE, "worker", "--port=0", "--threads=1"]
+    command = [*get_faulty_program("different-protocol", ""), "worker", "--port=0", "--threads=1"]
     with subprocess.Popen([*command, *arguments], stderr=subprocess.PIPE, text=True) as process:
         try:
             yield process.stderr

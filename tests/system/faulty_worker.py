@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from splitserve import rpc
 from splitserve.cli.main import main
 from splitserve.rpc.connection import Connection, RemoteError
 from splitserve.rpc.frame import FrameKind, encode_frame
@@ -171,9 +172,15 @@ def remove_peer_fencing(trigger_file):
     Membership.find_sender = find_present_or_former_sender
 
 
+def change_protocol_version(trigger_file):
+    rpc.frame.PROTOCOL_VERSION = 99
+    rpc.frame.PREAMBLE = rpc.connection.PREAMBLE = rpc.frame.MAGIC + bytes([99])
+
+
 DEFECTS = {
     "hung-device": hang_device,
     "different-arithmetic": alter_arithmetic,
+    "different-protocol": change_protocol_version,
     "full-disk": fail_disk_writes,
     "stale-results": replay_stale_results,
     "reset-mid-reply": reset_connection_mid_reply,

@@ -71,6 +71,13 @@ def test_worker_with_different_arithmetic_is_refused(cluster, run_faulty_worker)
         cluster.inject_fault("restart", OTHER_COPY)
 
 
+def test_status_names_the_protocol_version_of_another_release(cluster, run_faulty_worker):
+    reason = "protocol version mismatch: the peer sent version 99"
+    with run_faulty_worker("different-protocol"), run_load(cluster) as load:
+        wait_until(lambda: reason in cluster.get_workers()[WORKER]["detail"], reason)
+        load.wait_for_progress()
+
+
 def test_worker_with_a_full_disk_serves_and_leaves_no_partial_blob(cluster, run_faulty_worker):
     with run_faulty_worker("full-disk") as directory, run_load(cluster) as load:
         load.fail_over_from(OTHER_COPY)

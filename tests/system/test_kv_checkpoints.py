@@ -129,3 +129,13 @@ def test_kv_of_a_deleted_session_leaves_every_disk(create_cluster):
     assert cluster.send_request("DELETE", first_path)[0] == 200
     cluster.inject_fault("restart", "worker-0")
     wait_until(lambda: not any(list_pages()), "no KV is stored")
+
+
+def test_worker_that_stays_drained_erases_its_kv(create_cluster):
+    cluster = create_cluster("--shards=1", "--eviction-timeout=1")
+    cluster.complete_request(create_body(1, PROMPT_LENGTH, max_tokens=5))
+    wait_for_stored_blocks(cluster, PROMPT_BLOCK_COUNT)
+    assert cluster.send_request("POST", "/admin/workers/worker-0/drain")[0] in (200, 202)
+    path = cluster.get_node_directory("worker-0") / CHECKPOINT_PATH
+    wait_until(lambda: not path.exists(), "the checkpoint is deleted")
+    assert cluster.get_workers()["worker-0"]["state"] == "drained"
