@@ -38,7 +38,12 @@ def create_example(type_info):
             return [create_example(type_info.item_type)] * 2
         case inspect.DictType():
             return {"key": create_example(type_info.value_type)}
-    scalars = {inspect.StrType: "text", inspect.BytesType: bytes(8), inspect.BoolType: True}
+    scalars = {
+        inspect.StrType: "text",
+        inspect.BytesType: bytes(8),
+        inspect.ByteArrayType: bytes(8),
+        inspect.BoolType: True,
+    }
     return scalars.get(type(type_info), 1)
 
 

@@ -1,0 +1,79 @@
+"""The loss of cached sampling records, and the checks of log probabilities."""
+
+import struct
+from array import array
+
+import pytest
+
+from splitserve.coordinator.replication import Replication
+from splitserve.coordinator.sequence import Output, Sequence
+from splitserve.coordinator.validation import (
+    InvalidMessageError,
+    ModelLimits,
+    find_request_error,
+    validate_logprobs,
+)
+from splitserve.coordinator.verifier import Outcome, compare_output
+from splitserve.rpc.session_messages import OpenSession, SessionRequest
+from splitserve.tensor.sampling import SamplingParams
+from splitserve.worker import sampling_records
+from tests.simulation.model import generate_reference
+from tests.simulation.test_scripted_faults import RecordingGateway
+from tests.simulation.world import World
+
+LIMITS = ModelLimits(vocab_size=16, context_length=128)
+
+
+def create_request(session_id="0", **fields):
+    prompt = array("i", [1, 2, 3]).tobytes()
+    return SessionRequest(session_id, "tenant", prompt, SamplingParams(**fields), 20, (), b"")
+
+
+@pytest.mark.parametrize("is_cached", [True, False])
+@pytest.mark.parametrize("replication", [Replication.STREAM, Replication.VERIFY])
+def test_only_a_lost_record_costs_a_retry(monkeypatch, replication, is_cached):
+    if not is_cached:
+        monkeypatch.setattr(sampling_records, "MAX_RECORD_COUNT", 0)
+    world = World(0, replication, (2,))
+    gateway = RecordingGateway(world)
+    change_count = sum(group.counters["health_changes"] for group in world.list_groups())
+    requests = [create_request(str(channel), frequency_penalty=1) for channel in range(3)]
+    for channel, request in enumerate(requests):
+        gateway.send_command(OpenSession(channel, request))
+    world.engine.run_for(8)
+    for request in requests:
+        expected = generate_reference(request, world.shard_count)
+        assert world.log.find_session(request.session_id).token_ids == expected
+    assert any(group.counters["rejected_steps"] for group in world.list_groups()) != is_cached
+    assert sum(group.counters["health_changes"] for group in world.list_groups()) == change_count
+
+
+def test_verifier_finds_the_worker_with_wrong_logprobs():
+    sequence, defects = Sequence(1, create_request(top_logprobs=0)), {}
+    for logprobs, expected in ((b"bad!", Outcome.DISPUTED), (b"good", Outcome.AGREED)):
+        compare_output(sequence, Output(5, 0, (0, 1), (8, 9), b"good"), 2, defects)
+        output = Output(5, 1, (2, 3), (8, 9), logprobs)
+        assert compare_output(sequence, output, 2, defects) is expected
+    assert list(defects) == [3]
+
+
+@pytest.mark.parametrize("token_id", [16, -1])
+def test_alternative_outside_the_vocabulary_is_invalid(token_id):
+    validate_logprobs(struct.pack("<ffif", -1, -1, 15, -1), [4, 12], LIMITS)
+    with pytest.raises(InvalidMessageError, match="token id"):
+        validate_logprobs(struct.pack("<ffif", -1, -1, token_id, -1), [4, 12], LIMITS)
+
+
+@pytest.mark.parametrize(
+    ("field", "value"),
+    [
+        ("min_p", 2),
+        ("presence_penalty", float("nan")),
+        ("frequency_penalty", 1e39),
+        ("repetition_penalty", 1e-50),
+        ("logit_bias", ((16, 1),)),
+        ("top_logprobs", 17),
+    ],
+)
+def test_request_that_a_worker_would_reject_is_refused(field, value):
+    assert find_request_error(create_request(**{field: value}), LIMITS).startswith(field)
