@@ -45,7 +45,7 @@ async def wait_for_event(harness, text):
     ],
 )
 def test_restoration_has_an_estimate_only_while_the_lag_falls(lags_by_time, expected):
-    history = LagHistory()
+    history = LagHistory(window_s=10)
     for now, lag_tokens in lags_by_time.items():
         history.add_sample(now, lag_tokens)
     assert history.estimate_restoration() == expected
@@ -62,6 +62,15 @@ async def test_recovery_lists_every_condition(harness):
         "and when worker-1 has restored its KV, in about 6 s (25% done); "
         "and when every log node is running and reachable"
     )
+
+
+async def test_loading_workers_get_the_estimate_of_the_slowest(harness):
+    status = harness.standby.status
+    status.state = "degraded"
+    status.workers[0].state = status.workers[1].state = "loading"
+    restorations = {"worker-0": Restoration(0.5, 10), "worker-1": Restoration(0.25, 30)}
+    expected = "2 workers have loaded their weights, in about 30 s (25% done)"
+    assert expected in describe_recovery(status, restorations)
 
 
 async def test_events_and_log_name_the_failure_the_response_and_the_recovery(harness, caplog):

@@ -105,7 +105,9 @@ def _select_node(role: str, nodes: list[Node], name: str | None) -> Node:
     if len(matches) != 1:
         names = ", ".join(node.name for node in nodes)
         advice = f"set --name or SPLITSERVE_{role.upper()}_NAME to one of {names}"
-        raise UserError(f"{problem}; {advice if nodes else 'add this node to the cluster file'}")
+        if not matches:
+            advice = "add this node to the cluster file" + (f", or {advice}" if nodes else "")
+        raise UserError(f"{problem}; {advice}")
     return matches[0]
 
 

@@ -96,6 +96,8 @@ class CoordinatorCore:
                 self.membership.handle_disconnection(event)
             case events.KvPoolReady():
                 self.membership.handle_kv_pool(event)
+            case events.WeightsProgress(worker_id, missing_bytes):
+                self.membership.workers[worker_id].missing_weight_bytes = missing_bytes
             case events.WeightsReady(worker_id):
                 self.membership.handle_weights(worker_id)
             case events.GroupExited(index):

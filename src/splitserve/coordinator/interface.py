@@ -49,6 +49,12 @@ class KvPoolReady:
 
 
 @dataclass(slots=True)
+class WeightsProgress:
+    worker_id: int
+    missing_bytes: int
+
+
+@dataclass(slots=True)
 class WeightsReady:
     worker_id: int
 
@@ -104,6 +110,7 @@ Event = (
     | WorkerConnected
     | WorkerDisconnected
     | KvPoolReady
+    | WeightsProgress
     | WeightsReady
     | GroupMessage
     | GroupExited

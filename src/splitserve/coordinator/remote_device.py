@@ -1,7 +1,7 @@
 """Device commands on one connection to a worker: the handshake, and the loading of shards."""
 
 import asyncio
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from splitserve.coordinator.model_store import ModelStore
 from splitserve.errors import UserError
@@ -49,14 +49,16 @@ class RemoteDevice:
         await self._free_buffers(set(info.buffers) - {buffer.handle for buffer in shard.buffers})
         await self._connection.send_request(SetKvPool(pool_handle, shard.kv_layout))
 
-    async def load_shard(self, shard: Shard, peers: tuple[str, ...]) -> None:
+    async def load_shard(
+        self, shard: Shard, peers: tuple[str, ...], report_missing_bytes: Callable[[int], None]
+    ) -> None:
         # The graph is registered last and goes with any of its buffers, so it proves the weights.
         if hash_graph(shard.encoded_graph) in (await self.get_info()).graphs:
             return
         for buffer in shard.buffers:
             await self._connection.send_request(AllocateBuffer(buffer.handle, buffer.size))
         blobs = [(blob, buffer.handle) for buffer in shard.buffers for blob in buffer.blobs]
-        await self._load_blobs(blobs, peers)
+        await self._load_blobs(blobs, peers, report_missing_bytes)
         await self._connection.send_request(RegisterGraph(shard.encoded_graph))
 
     async def stage_shards(
@@ -76,18 +78,26 @@ class RemoteDevice:
             await self._connection.send_request(FreeBuffer(handle))
 
     async def _load_blobs(
-        self, blobs: Iterable[tuple[Blob, str | None]], peers: tuple[str, ...]
+        self,
+        blobs: Sequence[tuple[Blob, str | None]],
+        peers: tuple[str, ...],
+        report_missing_bytes: Callable[[int], None] = lambda _: None,
     ) -> None:
+        missing_bytes = sum(blob.size for blob, _ in blobs)
+        report_missing_bytes(missing_bytes)
         remaining = iter(blobs)
         order_lock = asyncio.Lock()  # A worker waits for its peer, so both need the same order.
 
         async def load_remaining() -> None:
+            nonlocal missing_bytes
             for blob, handle in remaining:
                 async with order_lock:
                     digest = await self._store.get_digest(blob)
                 with self._store.offer_blob(digest, blob):
                     request = LoadBlob(digest, blob.size, handle, blob.offset, peers)
                     await self._connection.send_request(request)
+                missing_bytes -= blob.size
+                report_missing_bytes(missing_bytes)
 
         async with asyncio.TaskGroup() as tasks:
             for _ in range(CONCURRENT_LOAD_COUNT):

@@ -68,9 +68,9 @@ def describe_cluster(
 def _describe_outage(membership: Membership, admission: Admission) -> str | None:
     if (outage := membership.groups.describe_outage()) is None:
         return None
-    if admission.is_taking_over:
-        return "the coordinator is contacting the workers after its election"
     members = [worker for worker in membership.workers.values() if worker.record.is_member]
+    if admission.is_taking_over and not any(worker.missing_weight_bytes for worker in members):
+        return "the coordinator is contacting the workers after its election"
     if any(worker.pool and not worker.has_weights for worker in members):
         loaded_count = sum(worker.has_weights for worker in members)
         outage += f"; {loaded_count} of {len(members)} workers have loaded their weights"
@@ -88,7 +88,10 @@ def _describe_worker(membership: Membership, worker: Worker) -> WorkerStatus:
     state, detail = _get_state(membership, worker)
     is_reachable = state == "refused" or membership.is_reachable(worker)
     record, lag_tokens = worker.record, membership.get_replica(worker).lag_tokens
-    return WorkerStatus(record.name, record.address, state, detail, lag_tokens, is_reachable)
+    missing_bytes = worker.missing_weight_bytes
+    return WorkerStatus(
+        record.name, record.address, state, detail, lag_tokens, is_reachable, missing_bytes
+    )
 
 
 def _describe_shards(membership: Membership) -> list[ShardStatus]:

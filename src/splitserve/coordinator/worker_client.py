@@ -59,7 +59,7 @@ class WorkerClient:
             handle = f"{context.hello.cluster_id}.{slot.group}.{graph}.{EXPECTED_DIGEST[:16]}"
             await device.allocate_shard(shard, handle)
             self._dispatch_event(events.KvPoolReady(self._worker_id, handle, graph))
-            await device.load_shard(shard, sources[slot.shard])
+            await device.load_shard(shard, sources[slot.shard], self._report_progress)
             self._dispatch_event(events.WeightsReady(self._worker_id))
 
         self._start_procedure(provision_device)
@@ -102,6 +102,9 @@ class WorkerClient:
     def _dispatch_event(self, event: events.Event) -> None:
         if not self._is_closed:
             self._context.dispatch_event(event)
+
+    def _report_progress(self, missing_bytes: int) -> None:
+        self._dispatch_event(events.WeightsProgress(self._worker_id, missing_bytes))
 
     def _report_failure(self, reason: str) -> None:
         if not self._is_refused:  # After a refusal, the coordinator itself closes the connection.

@@ -22,6 +22,7 @@ class Worker:
     is_provisioning: bool = False  # Provisioning for its present role has begun.
     pool: KvPoolReady | None = None  # While this is set, its group keeps a connection to it.
     has_weights: bool = False
+    missing_weight_bytes: int = 0
     configuration: Configure | None = None
     alive_at: float = 0.0
     restarted_at: float = -math.inf
@@ -39,6 +40,7 @@ class Worker:
     def reset_provisioning(self) -> None:
         self.is_provisioning = self.has_weights = False
         self.pool = self.configuration = None
+        self.missing_weight_bytes = 0
 
 
 def build_configurations(

@@ -15,8 +15,8 @@ import msgspec
 from splitserve.gateway.coordinators import CoordinatorPool
 from splitserve.gateway.events import Severity, describe_changes
 from splitserve.gateway.metrics import Metrics
-from splitserve.gateway.recovery import LagHistory, Restoration, describe_recovery
-from splitserve.rpc.session_messages import ClusterState, ClusterStatus
+from splitserve.gateway.recovery import RATE_WINDOWS_S, LagHistory, Restoration, describe_recovery
+from splitserve.rpc.session_messages import ClusterState, ClusterStatus, WorkerState
 
 logger = logging.getLogger(__name__)
 
@@ -70,7 +70,7 @@ class Monitor:
         self._term = 0
         self._takeover_ends_at = -math.inf
         self._last_status: ClusterStatus | None = None  # Kept through an outage.
-        self._lags: dict[str, LagHistory] = {}
+        self._lags: dict[tuple[str, WorkerState], LagHistory] = {}
         self._restorations: dict[str, Restoration] = {}
         self._recovery: str | None = None
         self._logged_recovery: str | None = None
@@ -138,16 +138,26 @@ class Monitor:
         logger.log(logging.INFO if severity == "info" else logging.WARNING, "%s", message)
 
     def _estimate_recovery(self, status: ClusterStatus | None, now: float) -> None:
-        workers = [w for w in status.workers if w.state == "restoring"] if status else []
-        self._lags = {w.name: self._lags.get(w.name) or LagHistory() for w in workers}
-        for worker in workers:
-            self._lags[worker.name].add_sample(now, worker.lag_tokens)
-        self._restorations = {name: lag.estimate_restoration() for name, lag in self._lags.items()}
-        self._recovery = describe_recovery(status, self._restorations) if status else None
+        lags: dict[tuple[str, WorkerState], int] = {
+            (w.name, w.state): w.missing_weight_bytes if w.state == "loading" else w.lag_tokens
+            for w in (status.workers if status else ())
+            if w.state in RATE_WINDOWS_S
+        }
+        self._lags = {
+            (name, state): self._lags.get((name, state)) or LagHistory(RATE_WINDOWS_S[state])
+            for name, state in lags
+        }
+        self._restorations = {}
+        for (name, state), history in self._lags.items():
+            history.add_sample(now, lags[name, state])
+            self._restorations[name] = history.estimate_restoration()
+        self._recovery = None
+        if status and now >= self._takeover_ends_at:
+            self._recovery = describe_recovery(status, self._restorations)
 
     def _log_recovery(self, now: float) -> None:
         is_due = now - self._recovery_logged_at >= RECOVERY_LOG_INTERVAL_S
-        if self._recovery is None or now < self._takeover_ends_at:
+        if self._recovery is None:
             self._logged_recovery = None
         elif is_due and self._recovery != self._logged_recovery:
             self._logged_recovery, self._recovery_logged_at = self._recovery, now

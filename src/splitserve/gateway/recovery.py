@@ -6,11 +6,13 @@ from collections.abc import Iterator, Mapping
 
 import msgspec
 
-from splitserve.rpc.session_messages import ClusterStatus, WorkerStatus
+from splitserve.rpc.session_messages import ClusterStatus
 
-RATE_WINDOW_S = 10.0
+# Weights arrive in whole blobs, which can take many seconds each on a slow link.
+RATE_WINDOWS_S = {"loading": 120.0, "restoring": 10.0}
 MIN_RATE_WINDOW_S = 1.0
 
+_TRANSFER_ACTIONS = {"loading": "loaded {} weights", "restoring": "restored {} KV"}
 _ROLE_CONDITIONS = {
     "coordinator": "every coordinator is running and reachable",
     "log": "every log node is running and reachable",
@@ -23,24 +25,28 @@ class Restoration(msgspec.Struct):
 
 
 class LagHistory:
-    """The lag of one restoring worker. Its rate is net of the KV that sessions keep adding."""
+    """The weight bytes that a loading worker lacks, or the KV tokens that a restoring one lacks.
 
-    def __init__(self) -> None:
-        self._peak_lag_tokens = 0
+    The rate is net of the KV that sessions keep adding.
+    """
+
+    def __init__(self, window_s: float) -> None:
+        self._window_s = window_s
+        self._peak_lag = 0
         self._samples: deque[tuple[float, int]] = deque()
 
-    def add_sample(self, now: float, lag_tokens: int) -> None:
-        if lag_tokens > self._peak_lag_tokens:
+    def add_sample(self, now: float, lag: int) -> None:
+        if lag > self._peak_lag:
             # The lag is 0 until the worker's first report, which must not count towards the rate.
-            self._peak_lag_tokens = lag_tokens
+            self._peak_lag = lag
             self._samples.clear()
-        self._samples.append((now, lag_tokens))
-        while now - self._samples[0][0] > RATE_WINDOW_S:
+        self._samples.append((now, lag))
+        while now - self._samples[0][0] > self._window_s:
             self._samples.popleft()
 
     def estimate_restoration(self) -> Restoration:
         (start_time, start_lag), (end_time, lag) = self._samples[0], self._samples[-1]
-        progress = 1 - lag / self._peak_lag_tokens if self._peak_lag_tokens else 0.0
+        progress = 1 - lag / self._peak_lag if self._peak_lag else 0.0
         if lag >= start_lag or end_time - start_time < MIN_RATE_WINDOW_S:
             return Restoration(progress, None)
         return Restoration(progress, lag * (end_time - start_time) / (start_lag - lag))
@@ -51,7 +57,9 @@ def describe_recovery(status: ClusterStatus, restorations: Mapping[str, Restorat
     conditions = list(_list_conditions(status, restorations))
     if status.state == "healthy" or not conditions:
         return None
-    return "redundancy returns when " + "; and when ".join(conditions)
+    text = "redundancy returns when " + "; and when ".join(conditions)
+    is_loading = any(worker.state == "loading" for worker in status.workers)
+    return f"{text}; restoring any missing KV then takes more time" if is_loading else text
 
 
 def _list_conditions(
@@ -68,10 +76,9 @@ def _list_conditions(
                 yield f"{worker.name} answers in time again"
             case "drained":
                 yield f"{worker.name} or another worker is added"
-            case "loading":
-                yield f"{worker.name} has loaded its weights and its KV"
-            case "restoring":
-                yield _describe_restoration(worker, restorations[worker.name])
+    for state, action in _TRANSFER_ACTIONS.items():
+        if transfers := {w.name: restorations[w.name] for w in workers if w.state == state}:
+            yield _describe_transfers(action, transfers)
     yield from (text for role, text in _ROLE_CONDITIONS.items() if role in status.degraded_roles)
 
 
@@ -82,9 +89,14 @@ def _describe_replacement(names: list[str], spare_count: int) -> str:
     return f"{condition} ({'there are too few spares' if spare_count else 'there is no spare'})"
 
 
-def _describe_restoration(worker: WorkerStatus, restoration: Restoration) -> str:
-    condition = f"{worker.name} has restored its KV"
-    if restoration.remaining_s is None:
+def _describe_transfers(action: str, transfers: Mapping[str, Restoration]) -> str:
+    """The slowest of several workers determines the estimate."""
+    if len(transfers) == 1:
+        condition = f"{next(iter(transfers))} has {action.format('its')}"
+    else:
+        condition = f"{len(transfers)} workers have {action.format('their')}"
+    estimates = [t.remaining_s for t in transfers.values() if t.remaining_s is not None]
+    if len(estimates) < len(transfers):
         return f"{condition} (no estimate yet)"
-    remaining_s = math.ceil(restoration.remaining_s)
-    return f"{condition}, in about {remaining_s} s ({restoration.progress:.0%} done)"
+    progress = min(transfer.progress for transfer in transfers.values())
+    return f"{condition}, in about {math.ceil(max(estimates))} s ({progress:.0%} done)"

@@ -167,6 +167,7 @@ class WorkerStatus(msgspec.Struct):
     detail: str
     lag_tokens: int  # Tokens whose KV another copy of the shard holds and this one lacks.
     is_reachable: bool = True
+    missing_weight_bytes: int = 0  # Of its shard, while it is loading.
 
 
 class ClusterStatus(msgspec.Struct):

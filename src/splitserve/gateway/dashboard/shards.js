@@ -28,7 +28,7 @@ function createShard({ layers: [start, end] }, copies) {
 }
 
 function createWorker({ name, address, state, detail, lag_tokens: lagTokens }, restorations) {
-  const restoration = state === "restoring" ? restorations[name] : undefined;
+  const restoration = ["loading", "restoring"].includes(state) ? restorations[name] : undefined;
   const remaining = restoration?.remaining_s ? `, ${Math.ceil(restoration.remaining_s)} s` : "";
   const hasLag = ["healthy", "suspect", "restoring", "draining"].includes(state);
   const card = createElement(
@@ -39,7 +39,7 @@ function createWorker({ name, address, state, detail, lag_tokens: lagTokens }, r
     createElement("small", {}, hasLag ? `KV lag ${formatInteger(lagTokens)}` : detail || address),
   );
   if (restoration) {
-    const attributes = { value: restoration.progress, "aria-label": "KV restored" };
+    const attributes = { value: restoration.progress, "aria-label": state };
     card.append(createElement("progress", attributes));
   }
   return card;
