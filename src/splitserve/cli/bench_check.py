@@ -13,6 +13,7 @@ from splitserve.bench.history import read_history
 from splitserve.bench.report import build_report
 from splitserve.bench.report_text import print_report, print_violations
 from splitserve.bench.token_checker import check_tokens
+from splitserve.errors import UserError
 
 logger = logging.getLogger(__name__)
 
