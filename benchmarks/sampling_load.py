@@ -44,12 +44,16 @@ def main():
     rows, answers = [], []
     with harness.parse_options(parser) as options, harness.start_target(options) as target:
         vocabulary = range(load_tokenizer(target.model).vocab_size)
-        prompt = random.Random(options.seed).choices(vocabulary, k=options.length)
+        rng = random.Random(options.seed)
+        prompt = rng.choices(vocabulary, k=options.length)
         plain = {"prompt": prompt, "max_tokens": options.tokens, "ignore_eos": True}
         asyncio.run(run_sessions(target, [plain]))  # Caches the prompt.
         for name, fields in list(VARIANTS.items()) * options.repeats:
+            # Sessions alternate between lanes, so every second one would fill exactly one lane.
+            selected = rng.sample(range(options.sessions), options.sessions // 2)
+            others = set(range(options.sessions)).difference(selected)
             bodies = [
-                plain | {"seed": len(answers) + index} | (fields if index % 2 else {})
+                plain | {"seed": len(answers) + index} | (fields if index in selected else {})
                 for index in range(options.sessions)
             ]
             results = asyncio.run(run_sessions(target, bodies))
@@ -58,8 +62,8 @@ def main():
             rows.append(
                 {
                     "Half of the sessions": name,
-                    "Their tokens/s": statistics.median(rates[1::2]),
-                    "Plain half's tokens/s": statistics.median(rates[::2]),
+                    "Their tokens/s": statistics.median(rates[index] for index in selected),
+                    "Plain half's tokens/s": statistics.median(rates[index] for index in others),
                 }
             )
     harness.print_table(rows)
