@@ -29,6 +29,8 @@ def test_processes_share_a_run_and_parts_share_its_check(tmp_path):
     files = list(tmp_path.glob("history.*"))
     parts = [run_bench("--check", *files, f"--part={index}/3") for index in range(3)]
     assert sum(part["token_count"] for part in parts) == report["token_count"]
+    error = CliRunner().invoke(app, ["bench", "--check", str(files[0])]).exception
+    assert "pass the other history files" in str(error)
 
 
 @pytest.mark.parametrize(

@@ -3,6 +3,7 @@
 Usage: python -m tests.formats.write_samples
 """
 
+import asyncio
 import contextlib
 import os
 import shutil
@@ -23,6 +24,7 @@ from splitserve.user_cache import get_cache_directory
 from splitserve.worker import checkpoint_file
 from splitserve.worker.blob_store import BlobStore
 from tests.formats import contents
+from tests.formats.log_sample import write_log_backup
 from tests.worker.stored_blocks import write_checkpoint
 
 
@@ -72,6 +74,7 @@ def main():
         write_local_cluster_files(directory)
         write_history(directory)
         write_frames(directory)
+        asyncio.run(write_log_backup(directory))
         for path in sorted(directory.iterdir()):
             if not (contents.SAMPLE_DIRECTORY / path.name).exists():
                 print(shutil.move(path, contents.SAMPLE_DIRECTORY))

@@ -108,7 +108,8 @@ async def test_blocking_client_closes_and_resumes_a_stream(harness):
 
 async def test_status_command(harness, tmp_path):
     url = harness.start_gateway(api_keys=["alpha"])
-    (tmp_path / "cluster.json").write_text(json.dumps({"gateways": [url], "api_key": "alpha"}))
+    manifest = {"format_version": 1, "gateways": [url], "api_key": "alpha"}
+    (tmp_path / "cluster.json").write_text(json.dumps(manifest))
     harness.active.status.reason = "worker-1 is [slow]"
     table = await run_command("status", "--dir", tmp_path)
     assert "worker-1 is [slow]" in table

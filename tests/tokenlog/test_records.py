@@ -1,10 +1,7 @@
-"""The record decoders, and compatibility with a log stored by the first release."""
+"""The record decoders."""
 
-import base64
 import contextlib
-import json
 import struct
-from pathlib import Path
 
 import msgspec
 import pytest
@@ -13,10 +10,8 @@ from hypothesis import strategies as st
 
 from splitserve.tokenlog import records
 from splitserve.tokenlog.chunks import pack_chunk, unpack_chunk
-from splitserve.tokenlog.entries import StoredSession
-from splitserve.tokenlog.etcd_messages import Response
 from splitserve.tokenlog.records import DamagedRecordError, Segment, decode_record, encode_record
-from tests.tokenlog.harness import create_entry, run_coordinator
+from tests.tokenlog.harness import create_entry
 
 KEY = b"/splitserve/test/key"
 seeded = settings(derandomize=True, deadline=None, database=None, max_examples=200)
@@ -73,16 +68,3 @@ def test_chunk_round_trip(token_ids):
 def test_segment_rejects_gaps_and_contradictions(start, token_ids):
     with pytest.raises(DamagedRecordError):
         Segment(tag=1, start=5, token_ids=[1, 2]).extend_tokens(start, token_ids)
-
-
-async def test_log_in_format_version_1_is_readable(client):
-    sample = json.loads(Path(__file__).with_name("format_v1.json").read_text())
-    for key, value in sample.items():
-        request = {"key": key.encode(), "value": base64.b64decode(value)}
-        await client.send_request("kv/put", request, Response)
-    async with run_coordinator(client) as coordinator:
-        assert (coordinator.leadership.epoch, coordinator.leadership.cluster_state) == (3, b"state")
-        assert await coordinator.log.load_sessions(["session-1", "session-2"]) == {
-            "session-1": StoredSession(1, create_entry(1, 8).request, 7, [0, 1, 2, 3, 4], None),
-            "session-2": StoredSession(2, create_entry(2, 8).request, 7, [], "cancelled"),
-        }

@@ -9,6 +9,7 @@ import msgspec
 import typer
 
 from splitserve.cli.options import parse_list
+from splitserve.cluster.manifest import read_manifest
 from splitserve.errors import UserError
 
 if TYPE_CHECKING:
@@ -49,6 +50,6 @@ def open_client(
 
 def _read_access(directory: Path) -> _ClusterAccess:
     try:
-        return msgspec.json.decode((directory / "cluster.json").read_bytes(), type=_ClusterAccess)
-    except (OSError, msgspec.DecodeError) as error:
+        return msgspec.convert(read_manifest(directory), _ClusterAccess)
+    except (OSError, msgspec.ValidationError) as error:
         raise UserError(f"--dir {directory} has no running cluster: {error}") from None

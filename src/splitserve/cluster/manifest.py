@@ -1,12 +1,13 @@
 """cluster.json, which describes a running local cluster to its clients. Only light imports."""
 
-import json
 import os
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+import msgspec
+
 from splitserve.cluster.paths import ClusterPaths
-from splitserve.errors import check_format_version
+from splitserve.errors import UserError, check_format_version
 
 if TYPE_CHECKING:
     from splitserve.cluster.topology import Topology
@@ -43,6 +44,9 @@ def build_manifest(
 def read_manifest(directory: Path) -> dict[str, Any]:
     """Return the current contents. A restart changes a node's `pid`."""
     path = ClusterPaths(directory).manifest_file
-    manifest = dict(json.loads(path.read_bytes()))
+    try:
+        manifest = msgspec.json.decode(path.read_bytes(), type=dict[str, Any])
+    except msgspec.DecodeError as error:
+        raise UserError(f"cannot read {path}: {error}") from error
     check_format_version(path, manifest.get("format_version"), FORMAT_VERSION)
     return manifest

@@ -1,0 +1,160 @@
+"""The token log sample: a backup of a log node's directory, with every kind of record in it."""
+
+import array
+import contextlib
+import math
+import struct
+import subprocess
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+
+import msgspec
+
+from splitserve.coordinator import cluster_state
+from splitserve.coordinator.cluster_state import ClusterRecord, WorkerRecord
+from splitserve.coordinator.interface import Slot
+from splitserve.coordinator.placement import Placement
+from splitserve.coordinator.settings import Topology
+from splitserve.gateway.metadata import MessageSpan, ResponseMetadata, SessionMetadata
+from splitserve.rpc.session_messages import SessionRequest
+from splitserve.tensor.sampling import SamplingParams
+from splitserve.tokenlog import entries, records
+from splitserve.tokenlog.entries import StoredSession
+from splitserve.tokenlog.etcd import EtcdClient
+from splitserve.tokenlog.member import directory as member_directory
+from tests.tokenlog.harness import reserve_port, run_coordinator
+
+CLUSTER_RECORD = ClusterRecord(
+    model_fingerprint="0123456789abcdef" * 2,
+    placement=Placement(
+        Topology(2, copy_count=1, group_count=1, context_length=4096, tensor_split=(1.0, 2.0)),
+        layer_ranges=((0, 2), (2, 6)),
+        required_bytes=(1000, 2000),
+        block_count=64,
+        block_size=256,
+    ),
+    workers=[
+        WorkerRecord("worker-0", "192.0.2.1:50052", Slot(0, 0, 0), is_member=True),
+        WorkerRecord("worker-1", "192.0.2.2:50052", Slot(0, 1, 0), mode="draining"),
+        WorkerRecord("spare", "[2001:db8::1]:50052"),
+    ],
+    eviction_count=3,
+    group_modes=["active", "removed"],
+)
+
+METADATA = SessionMetadata(
+    model="sample",
+    created=1_700_000_000,
+    chat=True,
+    stop=("\n\n", "é"),
+    return_token_ids=True,
+    include_usage=False,
+    body_digest=bytes(range(16)),
+    choice_count=2,
+    response=ResponseMetadata(
+        messages=[MessageSpan("system", " ", start=3, end=9, suffix="\n")],
+        messages_checksum=12345,
+        has_instructions=True,
+        previous_response_id="resp_" + "0" * 32,
+        background=False,
+        store=True,
+        max_output_tokens=100,
+        user_metadata={"key": "value"},
+    ),
+)
+
+_EVERY_SAMPLING_PARAMETER = SamplingParams(
+    temperature=0.5,
+    top_p=0.9,
+    top_k=40,
+    seed=2**64 - 1,
+    min_p=0.05,
+    presence_penalty=0.25,
+    frequency_penalty=-0.5,
+    repetition_penalty=1.1,
+    logit_bias=((5, -100.0), (70_000, 2.5)),
+    top_logprobs=1,
+)
+
+
+def _create_request(session_id, prompt_ids, sampling):
+    prompt, metadata = array.array("i", prompt_ids).tobytes(), msgspec.msgpack.encode(METADATA)
+    return SessionRequest(session_id, "tenant", prompt, sampling, 100, (2, 3), metadata)
+
+
+RUNNING_SESSION = StoredSession(
+    tag=1,
+    # The prompt takes two chunks of three planes.
+    request=_create_request("running", range(0, 110_000, 100), _EVERY_SAMPLING_PARAMETER),
+    cached_token_count=256,
+    token_ids=[7, 300, 70_000, 8, 128_000],
+    finish_reason=None,
+    logprobs=b"".join(struct.pack("<fif", -1.0 - index, index, -0.5) for index in range(5)),
+)
+FINISHED_SESSION = StoredSession(
+    2, _create_request("finished", [1, 4], SamplingParams()), 0, [9, 2], "stop"
+)
+CANCELLED_SESSION = StoredSession(
+    3, _create_request("cancelled", [1], SamplingParams(temperature=0.0)), 0, [], "cancelled"
+)
+SESSIONS = [RUNNING_SESSION, FINISHED_SESSION, CANCELLED_SESSION]
+DELETED_SESSION = StoredSession(4, _create_request("deleted", [6], SamplingParams()), 0, [5], None)
+
+
+@contextlib.asynccontextmanager
+async def start_log_node(directory, start_flag):
+    """Yield a client of a log that has one member."""
+    with contextlib.ExitStack() as stack:
+        port, peer_port = reserve_port(stack), reserve_port(stack)
+        command = [sys.executable, "-m", "splitserve", "log", "--name=log-0", f"--dir={directory}"]
+        command += [f"--port={port}", f"--peer-port={peer_port}", start_flag]
+        command += [f"--members=log-0=127.0.0.1:{port}:{peer_port}"]
+        stack.callback(stack.enter_context(subprocess.Popen(command)).terminate)
+        async with EtcdClient([f"127.0.0.1:{port}"], None) as client:
+            yield client
+
+
+async def write_log_backup(output_directory):
+    """The name has the versions of the directory, records, cluster state and gateway metadata."""
+    versions = [module.FORMAT_VERSION for module in (member_directory, records, cluster_state)]
+    name = f"log-v{'.'.join(map(str, [*versions, METADATA.version]))}.tar.xz"
+    with tempfile.TemporaryDirectory() as directory:
+        async with (
+            start_log_node(Path(directory), "--create") as client,
+            run_coordinator(client, retention_s=math.inf) as coordinator,
+        ):
+            await _commit_contents(coordinator)
+        with tarfile.open(output_directory / name, "w:xz") as archive:
+            archive.add(directory, "log")
+
+
+async def _commit_contents(coordinator):
+    state = cluster_state.encode_cluster_record(CLUSTER_RECORD)
+    await coordinator.commit_entries(
+        entries.EpochAdvanced(coordinator.leadership.epoch + 1, state),
+        *(
+            entries.SessionOpened(session.tag, session.request, session.cached_token_count)
+            for session in (*SESSIONS, DELETED_SESSION)
+        ),
+        _create_tokens_entry(RUNNING_SESSION, 0, 3),
+        entries.SessionFinished(CANCELLED_SESSION.tag, "cancelled"),
+    )
+    await coordinator.wait_for_key_counts(batch=0)  # A checkpoint has turned them into segments.
+    await coordinator.commit_entries(_create_tokens_entry(DELETED_SESSION, 0, 1))
+    await coordinator.commit_entries(
+        _create_tokens_entry(RUNNING_SESSION, 3, 5),
+        _create_tokens_entry(FINISHED_SESSION, 0, 2),
+        entries.SessionFinished(FINISHED_SESSION.tag, "stop"),
+        entries.SessionDeleted(DELETED_SESSION.tag),
+    )
+
+
+def _create_tokens_entry(session, start, end):
+    positions = list(range(start + 1, end + 1))
+    tags = [session.tag] * len(positions)
+    size = session.request.sampling.logprob_bytes
+    rows = [session.logprobs[index * size : (index + 1) * size] for index in range(start, end)]
+    logprobs = dict(enumerate(rows)) if size else {}
+    return entries.TokensAppended(tags, positions, session.token_ids[start:end], logprobs)
