@@ -7,7 +7,7 @@ The main job is 200 streams at up to 27 tokens/s, and 13 requests/s of about 8,0
 
 ## The first version
 
-`python -m tests.gateway.measure_gateway` runs one gateway process against the fake coordinator.
+`python -m benchmarks.gateway` runs one gateway process against the fake coordinator.
 Requests grow in proportion to streams. All figures are rough: the host was busy (load average
 about 35 on 32 cores), and the rows ran at the same time. A gap is 37 ms at best, and includes
 pauses of the fake coordinator and the clients. Each cell has three runs; the second was worse in
@@ -82,7 +82,7 @@ tokenization cache was not built.
 
 ## Tokens and turns together
 
-One rough run each of `measure_gateway --streams N`, which offers 27 tokens/s per stream:
+One rough run each of `benchmarks.gateway --streams N`, which offers 27 tokens/s per stream:
 
 | Streams | Version | Tokens/s | CPU, % of a core | µs per token | p99 gap, ms |
 |---|---|---|---|---|---|

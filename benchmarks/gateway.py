@@ -1,6 +1,6 @@
 """Measures a gateway process against the fake coordinator, and checks every token.
 
-Usage: python -m tests.gateway.measure_gateway [--streams N] [--text] [--load mixed|tokens|turns]
+Usage: python -m benchmarks.gateway [--streams N] [--text] [--load mixed|tokens|turns]
 """
 
 import argparse
