@@ -25,8 +25,9 @@ from splitserve.worker.scrubber import verify_blocks
 from splitserve.worker.step_plan import plan_step
 from splitserve.worker.step_queue import hash_outputs
 from splitserve.worker.weights import WeightBuffers
+from tests.helpers import flip_bit
 from tests.worker.core_harness import create_chain, create_step
-from tests.worker.stored_blocks import flip_bit, flip_kv_bit, flip_weight_bit
+from tests.worker.stored_blocks import flip_kv_bit, flip_weight_bit
 
 BLOCK_SIZE = 256
 CHECKS = ("non-finite", "weight scrub", "KV checksum", "trace")

@@ -7,18 +7,12 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from splitserve.gateway.server import Gateway, GatewaySettings
 from tests.gateway.fake_coordinator import FakeCoordinator, FakeLog
+from tests.helpers import TIMEOUT_S
 
-TIMEOUT_S = 30
 MAX_BODY_SIZE = 100_000
 SEED = 5
 TOKEN_COUNT = 20
 BODY = {"prompt": [1, 2, 3], "max_tokens": TOKEN_COUNT, "seed": SEED, "return_token_ids": True}
-
-
-async def wait_until(predicate):
-    async with asyncio.timeout(TIMEOUT_S):
-        while not predicate():
-            await asyncio.sleep(0.005)
 
 
 def build_headers(key):

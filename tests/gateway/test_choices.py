@@ -8,7 +8,8 @@ import pytest
 from splitserve.client import AsyncClient, GatewayError
 from splitserve.rpc.session_messages import OpenSession, Refused
 from tests.gateway.fake_coordinator import compute_tokens
-from tests.gateway.harness import SEED, read_error, wait_until
+from tests.gateway.harness import SEED, read_error
+from tests.helpers import wait_until
 
 
 async def read_event(response):

@@ -13,7 +13,8 @@ import pytest
 from splitserve.client import AsyncClient, Client, GatewayError
 from splitserve.rpc.session_messages import ChangeWorker
 from tests.gateway.fake_coordinator import compute_tokens
-from tests.gateway.harness import SEED, wait_until
+from tests.gateway.harness import SEED
+from tests.helpers import wait_until
 
 
 @contextlib.asynccontextmanager

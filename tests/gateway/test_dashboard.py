@@ -6,7 +6,8 @@ from playwright.async_api import expect
 
 from splitserve.gateway.dashboard_routes import STATIC_FILES
 from tests.browser import open_page, requires_browser, submit_text
-from tests.gateway.harness import read_error, wait_until
+from tests.gateway.harness import read_error
+from tests.helpers import wait_until
 
 MARKUP = "<img src=x><b>é€</b>&amp;"
 

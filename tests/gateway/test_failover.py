@@ -13,7 +13,8 @@ from splitserve.rpc.session_messages import (
     SessionUpdates,
 )
 from tests.gateway.fake_coordinator import compute_tokens
-from tests.gateway.harness import SEED, TOKEN_COUNT, read_error, wait_until
+from tests.gateway.harness import SEED, TOKEN_COUNT, read_error
+from tests.helpers import wait_until
 
 EXPECTED_IDS = compute_tokens(SEED, TOKEN_COUNT)
 

@@ -10,8 +10,9 @@ import pytest
 
 from splitserve.gateway import monitor
 from splitserve.gateway.recovery import LagHistory, Restoration, describe_recovery
-from tests.gateway.harness import TIMEOUT_S, fetch_metrics, wait_until
+from tests.gateway.harness import fetch_metrics
 from tests.gateway.test_client import run_command, start_command
+from tests.helpers import TIMEOUT_S, wait_until
 
 ALERT_RULES_FILE = Path(__file__).parents[2] / "deploy" / "alerts.yml"
 

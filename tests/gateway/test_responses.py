@@ -6,7 +6,8 @@ import pytest
 from splitserve.gateway.conversation import locate_messages
 from splitserve.gateway.metadata import get_prompt_ids
 from tests.gateway.fake_coordinator import CACHED_TOKEN_COUNT
-from tests.gateway.harness import fetch_metrics, read_error, wait_until
+from tests.gateway.harness import fetch_metrics, read_error
+from tests.helpers import wait_until
 
 MODEL = "synthetic:tiny"
 

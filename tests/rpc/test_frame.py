@@ -19,6 +19,7 @@ from splitserve.rpc.frame import (
     encode_frame,
 )
 from splitserve.rpc.worker_messages import BlockHeader, ControlMessage, Step
+from tests.helpers import flip_bit
 
 seeded = settings(derandomize=True, database=None, deadline=None, max_examples=200)
 envelopes = st.builds(
@@ -52,10 +53,6 @@ def decode_stream(
         decoded += iter(decoder.decode_frame, None)
         offset += len(chunk)
     return decoded
-
-
-def flip_bit(data: bytes, bit_index: int) -> bytes:
-    return (int.from_bytes(data, "little") ^ 1 << bit_index).to_bytes(len(data), "little")
 
 
 @seeded

@@ -19,15 +19,8 @@ from splitserve.rpc.worker_messages import (
     Report,
     SetKvPool,
 )
+from tests.helpers import TIMEOUT_S
 from tests.worker.core_harness import decode_states
-
-TIMEOUT_S = 30
-
-
-async def wait_until(predicate):
-    async with asyncio.timeout(TIMEOUT_S):
-        while not predicate():
-            await asyncio.sleep(0.01)
 
 
 class WorkerClient:

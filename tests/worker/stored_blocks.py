@@ -8,6 +8,7 @@ from xxhash import xxh3_64_intdigest
 
 from splitserve.worker.blocks import SealedBlock
 from splitserve.worker.checkpoint_file import CheckpointStore
+from tests.helpers import flip_bit
 
 
 def create_blocks(chain, layout):
@@ -36,12 +37,6 @@ def read_checkpoint(directory, layout, handle="pool"):
 
 def read_block(device, layout, block):
     return device.read_kv(np.array([[block, 0, layout.block_size]], np.int32))
-
-
-def flip_bit(data, bit_index):
-    altered = bytearray(data)
-    altered[bit_index // 8] ^= 1 << bit_index % 8
-    return bytes(altered)
 
 
 def flip_kv_bit(device, layout, block, bit_index=0):

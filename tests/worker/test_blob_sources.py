@@ -12,8 +12,8 @@ from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.worker_messages import Data, FetchBlocks, ReadBlob
 from splitserve.worker import blob_downloader, commands
 from splitserve.worker.blob_store import BLOB_DIRECTORY
+from tests.helpers import wait_until
 from tests.worker.core_harness import create_chain, create_step, list_keys
-from tests.worker.socket_harness import wait_until
 
 BLOB_SIZE = 400_000
 BLOBS = [random.Random(seed).randbytes(BLOB_SIZE) for seed in range(3)]

@@ -7,10 +7,10 @@ from splitserve.rpc.worker_messages import BlockHeader
 from splitserve.tensor.device import KvLayout
 from splitserve.worker import checkpoint_file
 from splitserve.worker.checkpoint_file import CHECKPOINT_PATH, CheckpointStore
+from tests.helpers import flip_bit
 from tests.worker.core_harness import create_chain
 from tests.worker.stored_blocks import (
     create_blocks,
-    flip_bit,
     open_checkpoint,
     read_checkpoint,
     write_checkpoint,

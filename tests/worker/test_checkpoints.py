@@ -12,8 +12,8 @@ from splitserve.rpc.connection import RemoteError
 from splitserve.rpc.worker_messages import BlockCopy, CopyBlocks, DropBlocks, SetKvPool, StepResult
 from splitserve.worker import checkpoint_file, checkpointer, kv_cache
 from splitserve.worker.checkpoint_file import CheckpointFile
+from tests.helpers import TIMEOUT_S, wait_until
 from tests.worker.core_harness import create_chain, create_step, decode_states, list_keys
-from tests.worker.socket_harness import TIMEOUT_S, wait_until
 from tests.worker.stored_blocks import create_blocks, flip_kv_bit, read_block, write_checkpoint
 
 SHARD = load_model("synthetic:tiny").build_shard(range(6), 8, 16)

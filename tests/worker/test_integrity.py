@@ -9,6 +9,7 @@ from splitserve.tensor.cpu import CpuDevice
 from splitserve.worker import scrubber
 from splitserve.worker.interface import CHUNK_BYTES
 from splitserve.worker.weights import WeightBuffers
+from tests.helpers import wait_until
 from tests.worker.core_harness import (
     LAYOUT,
     FakeNetwork,
@@ -18,7 +19,6 @@ from tests.worker.core_harness import (
     decode_states,
     list_keys,
 )
-from tests.worker.socket_harness import wait_until
 from tests.worker.stored_blocks import flip_kv_bit, flip_weight_bit
 from tests.worker.test_checkpoints import SHARD, prepare_worker, run_step
 

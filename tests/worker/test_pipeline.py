@@ -12,9 +12,9 @@ from splitserve.model.reference import Reference
 from splitserve.rpc.connection import RemoteError
 from splitserve.rpc.worker_messages import SEGMENT, Done, FetchBlocks, pack_records
 from splitserve.worker.peer_messages import KV_RANGE, KvAppend, KvPayload
+from tests.helpers import flip_bit
 from tests.worker.core_harness import create_chain, create_step, list_keys
 from tests.worker.socket_harness import WorkerClient
-from tests.worker.stored_blocks import flip_bit
 
 MODEL = "synthetic:tiny"
 BLOCK_SIZE = 16

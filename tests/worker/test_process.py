@@ -11,8 +11,9 @@ from splitserve.model.loader import load_model
 from splitserve.rpc.worker_messages import AllocateBuffer, GetTensor, StepResult
 from splitserve.tensor.self_test import EXPECTED_DIGEST
 from splitserve.worker.blob_store import BLOB_DIRECTORY
+from tests.helpers import TIMEOUT_S
 from tests.worker.core_harness import create_chain, create_step
-from tests.worker.socket_harness import TIMEOUT_S, WorkerClient
+from tests.worker.socket_harness import WorkerClient
 
 COMMAND = [sys.executable, "-m", "splitserve", "worker", "--port=0", "--threads=1"]
 

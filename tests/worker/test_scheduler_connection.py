@@ -4,7 +4,8 @@ from msgspec.structs import replace
 from splitserve.rpc.connection import RemoteError
 from splitserve.rpc.worker_messages import AttachScheduler, Hello, Poll, SetKvPool
 from splitserve.tensor.device import KvLayout
-from tests.worker.socket_harness import WorkerClient, wait_until
+from tests.helpers import wait_until
+from tests.worker.socket_harness import WorkerClient
 
 LAYOUT = KvLayout(4, 16, 1, 1, 4)
 
