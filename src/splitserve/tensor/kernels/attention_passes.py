@@ -148,13 +148,15 @@ def _build_pass_kernel(query_count: int) -> Callable[[Context, int, int, int], N
         total = fill_tile(0, query_count)
         for group in range(0, end_group, _CHUNK_GROUPS):
             chunk = _get_chunk(context.kv, context.table, group, last_group)
-            ahead = view_int64(context.table + 8 * (group + distance))
-            if group + distance >= end_group:
-                ahead = view_int64(context.next_table + 8 * (group + distance - end_group))
+            if group + distance < end_group:
+                ahead = _get_chunk(context.kv, context.table, group + distance, last_group)
+            else:
+                next_group = group + distance - end_group
+                ahead = _get_chunk(context.kv, context.next_table, next_group, PREFETCH_GROUPS)
 
             # A group has `head_size` cache lines, so the two loops prefetch one chunk evenly.
             scores = fill_tile(0, tile_size)  # [group, query]
-            first, second = context.kv + ahead[0], context.kv + ahead[1]
+            first, second = ahead[0], ahead[1]
             for element in range(head_size):
                 prefetch_line(first + element * VECTOR_BYTES)
                 prefetch_line(second + element * VECTOR_BYTES)
@@ -183,7 +185,7 @@ def _build_pass_kernel(query_count: int) -> Callable[[Context, int, int, int], N
             if _mark_unlikely(is_partial):
                 weights = _mask_tokens(weights, remaining, fill_tile(0, 1))
             total = fold_sum(total, weights)
-            first, second = context.kv + ahead[2], context.kv + ahead[3]
+            first, second = ahead[2], ahead[3]
             for element in range(head_size):
                 prefetch_line(first + element * VECTOR_BYTES)
                 prefetch_line(second + element * VECTOR_BYTES)

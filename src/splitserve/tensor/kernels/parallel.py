@@ -1,8 +1,8 @@
 """A parallel loop on native threads, which never take the GIL.
 
-Threads claim tasks one at a time, and the caller claims them too. It therefore waits only for
-tasks that have started, never for a thread that is asleep or that has no CPU. The counters only
-grow, so a thread that was suspended for many loops cannot claim a task of a finished loop.
+Threads claim ranges of tasks, and the caller claims them too. It therefore waits only for ranges
+that have started, never for a thread that is asleep or that has no CPU. The counters only grow, so
+a thread that was suspended for many loops cannot claim a task of a finished loop.
 """
 
 from llvmlite import ir
@@ -93,14 +93,20 @@ def _back_off(attempt: int) -> None:
 def _run_unclaimed_tasks(pool: int) -> int:
     """Run tasks until all are claimed, and return how many this thread ran."""
     finished_count = 0
-    task = _load_atomic(pool + _CLAIMED_COUNT)
-    while task < _load_atomic(pool + _SUBMITTED_COUNT):
-        if _compare_and_swap(pool + _CLAIMED_COUNT, task, task + 1):
-            # The loop cannot end before this task is reported, so its fields are stable.
-            index = task - _load_atomic(pool + _FIRST_TASK)
-            _call_function(_load_atomic(pool + _FUNCTION), _load_atomic(pool + _ARGUMENT), index)
-            finished_count += 1
+    while True:
         task = _load_atomic(pool + _CLAIMED_COUNT)
+        unclaimed_count = _load_atomic(pool + _SUBMITTED_COUNT) - task
+        if unclaimed_count == 0:
+            break
+        # A task prefetches the next one's weights. Ranges shrink, so that threads finish together.
+        count = max(1, unclaimed_count // (2 * _load_atomic(pool + THREAD_COUNT)))
+        if _compare_and_swap(pool + _CLAIMED_COUNT, task, task + count):
+            # The loop cannot end before these tasks are reported, so its fields are stable.
+            function, argument = _load_atomic(pool + _FUNCTION), _load_atomic(pool + _ARGUMENT)
+            first_index = task - _load_atomic(pool + _FIRST_TASK)
+            for index in range(first_index, first_index + count):
+                _call_function(function, argument, index)
+            finished_count += count
     if finished_count:
         _add_atomic(pool + _FINISHED_COUNT, finished_count)
     return finished_count

@@ -93,6 +93,9 @@ class _GroupDecoder:
         block_bytes = I64(LANES * self._format.packed.itemsize)
         self._block = builder.add(panel, builder.mul(block, block_bytes))
         self._group = builder.urem(group, groups_per_block)
+        # VNNI multiplies whole bytes, so a high nibble needs no shift. Dividing its scale by 16 is
+        # exact, and gives the same bits.
+        self._omits_shift = HAS_VNNI and weight_type is WeightType.Q4_K
 
     def emit_tile(self) -> Tile:
         words = (self._emit_quants(word) for word in range(WORD_COUNT))
@@ -111,6 +114,8 @@ class _GroupDecoder:
         else:
             low = load_word("quants", word, get_index(0, 8, 16)), get_index(4)
             high_word, high_index, high_shift = word, _ZERO, self._group
+        if self._omits_shift:
+            return self._builder.and_(low[0], self._emit_by_nibble(I32, 0x0F0F0F0F, 0xF0F0F0F0))
         quants = self._emit_bits(*low, 4)
         if self._format.quant_bits == 4:
             return quants
@@ -126,11 +131,19 @@ class _GroupDecoder:
             return [builder.fmul(scale, self._emit_int8("group_scales", i, index)) for i in (0, 1)]
         if self._format.zero_point:
             return [scale, builder.fmul(scale, VECTOR(-float(self._format.zero_point)))]
+        if self._omits_shift:
+            scale = builder.fmul(scale, self._emit_by_nibble(_FLOAT, 1.0, 1 / 16))
         minimum = builder.fneg(self._emit_float16("minimum"))
         return [
             builder.fmul(scale, self._emit_int8("group_scales", 0, self._group)),
             builder.fmul(minimum, self._emit_int8("group_minimums", 0, self._group)),
         ]
+
+    def _emit_by_nibble(self, element_type: Value, low: float, high: float) -> Value:
+        """Return a vector of `high` if the Q4_K group is in the high nibbles, or else of `low`."""
+        is_high = self._builder.trunc(self._group, ir.IntType(1))
+        selected = self._builder.select(is_high, element_type(high), element_type(low))
+        return emit_broadcast(self._builder, selected)
 
     def _emit_index(self, *steps: int) -> Value:
         """Return the sum of `steps[i]` over each bit `i` that is set in the group's index."""
