@@ -126,4 +126,6 @@ if __name__ == "__main__":
     parser.add_argument("--text", action="store_true", help="send text instead of token ids")
     parser.add_argument("--load", choices=LOADS, default="mixed")
     options = parser.parse_args()
+    if options.streams <= 0 or options.streams % STREAMS_PER_PROCESS:
+        parser.error(f"--streams must be a positive multiple of {STREAMS_PER_PROCESS}")
     uvloop.run(measure_gateway(options.streams, options.text, *LOADS[options.load]))
