@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Callable
 
 from splitserve.coordinator.interface import Event, GatewayDisconnected, GatewayMessage
+from splitserve.rpc.announcements import compress_announcement
 from splitserve.rpc.connection import Connection
 from splitserve.rpc.frame import Envelope
 from splitserve.rpc.session_messages import Announcement, OutageReport, ToGateway
@@ -19,6 +20,7 @@ class GatewayServer:
         self._dispatch_event = dispatch_event
         self._build_announcement = build_announcement
         self._handle_outage_report = handle_outage_report
+        self._previous: Announcement | None = None  # The last one that every connection got.
         self._next_ids = itertools.count()
         self._ids: dict[Connection, int] = {}
         self._connections: dict[int, Connection] = {}
@@ -29,6 +31,8 @@ class GatewayServer:
 
     def send_announcement(self) -> None:
         announcement = self._build_announcement()
+        previous, self._previous = self._previous, announcement
+        announcement = compress_announcement(announcement, previous)
         for connection in self._ids:
             connection.send_message(announcement)
 
@@ -36,6 +40,7 @@ class GatewayServer:
         gateway_id = self._ids[connection] = next(self._next_ids)
         self._connections[gateway_id] = connection
         connection.send_message(self._build_announcement())
+        self._previous = None
 
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
         if isinstance(envelope.message, OutageReport):

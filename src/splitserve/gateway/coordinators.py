@@ -9,6 +9,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from splitserve.gateway.errors import ApiError
+from splitserve.rpc.announcements import expand_announcement
 from splitserve.rpc.connection import Connection
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.frame import Envelope
@@ -67,6 +68,7 @@ class CoordinatorPool:
         self.last_active: Announcement | None = None  # Kept through an outage, for /status.
         self._model_fingerprint = model_fingerprint
         self._peers: dict[Connection, _Peer] = {}  # Only those heard from recently.
+        self._announcements: dict[Connection, Announcement] = {}  # The latest of each.
         self._active: Connection | None = None
         self._coordinator_count = 0
         self._highest_term = 0
@@ -157,7 +159,8 @@ class CoordinatorPool:
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
         message = envelope.message
         if isinstance(message, Announcement):
-            self._peers[connection] = _Peer(message)
+            message = expand_announcement(message, self._announcements.get(connection))
+            self._announcements[connection], self._peers[connection] = message, _Peer(message)
             self._select_active()
         elif connection is self._active:
             self._peers[connection].silence_s = 0.0
@@ -167,6 +170,7 @@ class CoordinatorPool:
 
     def handle_close(self, connection: Connection) -> None:
         self._peers.pop(connection, None)
+        self._announcements.pop(connection, None)
         self._select_active()
 
     def _advance_time(self, elapsed_s: float) -> None:
@@ -260,7 +264,7 @@ class Command(Exchange):
 def _list_unreachable_workers(status: ClusterStatus) -> list[str]:
     """Return their addresses, or none while some group has a reachable copy of every shard."""
     addresses = {w.name: w.address for w in status.workers if not w.is_reachable}
-    if status.state == "unavailable":  # A reachable copy may be unfit to serve.
+    if status.state == "unavailable" or not addresses:  # A reachable copy may be unfit to serve.
         return list(addresses.values())
     shards = [shard for shard in status.shards if addresses.keys() >= set(shard.workers)]
     if {shard.group for shard in shards} != {shard.group for shard in status.shards}:

@@ -204,6 +204,9 @@ class Announcement(Message):
     context_length: int
     status: ClusterStatus | None  # None from a standby.
     startup_problem: str | None = None  # Why an elected coordinator has no `status` yet.
+    # If set, `status` omits its shards and workers. They are those of the connection's previous
+    # announcement, except for these workers, by index.
+    changed_workers: dict[int, WorkerStatus] | None = None
 
 
 SessionCommand = OpenSession | GetSession | FinishSession | DeleteSession
