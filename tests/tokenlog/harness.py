@@ -153,14 +153,14 @@ def create_tokens(tag, start, end):
 class Coordinator:
     """Runs a `TokenLog` and records what its listener receives."""
 
-    def __init__(self, client, leadership, retention_s):
+    def __init__(self, client, leadership, retention_s, prefetched=None):
         self.client = client
         self.leadership = leadership
         self.appended_count = 0
         self.committed_count = 0
         self.expired_tags = []
         self.loaded_tags = set()
-        self.log = TokenLog(client, leadership, self, retention_s)
+        self.log = TokenLog(client, leadership, self, retention_s, prefetched)
         self.task = asyncio.create_task(self.log.run())
 
     def handle_commit(self, entry_count):
@@ -202,9 +202,9 @@ class Coordinator:
 
 
 @contextlib.asynccontextmanager
-async def run_coordinator(client, cluster_name="test", retention_s=3600):
+async def run_coordinator(client, cluster_name="test", retention_s=3600, prefetched=None):
     leadership = await asyncio.wait_for(win_election(client, cluster_name, "node"), TIMEOUT_S)
-    coordinator = Coordinator(client, leadership, retention_s)
+    coordinator = Coordinator(client, leadership, retention_s, prefetched)
     try:
         yield coordinator
     finally:

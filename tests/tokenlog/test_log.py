@@ -9,7 +9,6 @@ import msgspec
 import pytest
 
 from splitserve.tokenlog import election, writer
-from splitserve.tokenlog.chunks import split_prompt
 from splitserve.tokenlog.election import win_election
 from splitserve.tokenlog.entries import (
     EpochAdvanced,
@@ -22,7 +21,6 @@ from splitserve.tokenlog.entries import (
 from splitserve.tokenlog.etcd import EtcdError
 from splitserve.tokenlog.etcd_messages import RangeResponse, Response, select_prefix
 from splitserve.tokenlog.log import LeadershipLostError
-from splitserve.tokenlog.prefetch import PromptPrefetcher
 from splitserve.tokenlog.reader import SnapshotReader
 from tests.tokenlog.harness import (
     Coordinator,
@@ -52,18 +50,6 @@ async def test_committed_session_is_loaded_and_extended_in_later_terms(client):
         assert await third.log.load_sessions([session_id, "unknown"]) == {session_id: expected}
         await third.wait_for_key_counts(batch=0)
         assert await third.log.load_tagged_sessions([5, tag]) == [expected]
-
-
-async def test_standby_prefetches_only_the_prompts_of_generating_sessions(client):
-    prefetcher, generating = PromptPrefetcher(client, "test"), create_entry(1)
-    async with run_coordinator(client) as leader:
-        await leader.commit_entries(generating, create_entry(2), *create_tokens(1, 0, 5))
-        await prefetcher.fetch_prompts()
-    expected = split_prompt("tenant", generating.request.prompt)
-    get_key = leader.leadership.keys.get_chunk_key
-    assert prefetcher.chunks == {get_key(digest): content for digest, content in expected}
-    prefetcher.evict_prompts(seen_before=time.monotonic())
-    assert not prefetcher.chunks
 
 
 async def test_one_of_several_candidates_wins(client):

@@ -10,6 +10,7 @@ from typing import Any
 from splitserve.coordinator.clock import TICK_INTERVAL_S
 from splitserve.coordinator.group_core import GroupCore
 from splitserve.coordinator.group_messages import GroupEvent, ProcessReady, StartGroup, ToGroup
+from splitserve.coordinator.heap_reserve import GROUP_RESERVED_BYTES, HeapReserve
 from splitserve.coordinator.validation import InvalidMessageError
 from splitserve.rpc.connection import Connection, RemoteError
 from splitserve.rpc.endpoint import Endpoint
@@ -29,11 +30,13 @@ class GroupServer:
     def __init__(self, credentials: Credentials | None) -> None:
         self.endpoint = Endpoint(WorkerEvent | Done, credentials)
         self._links: dict[int, SchedulerLink] = {}
+        self._reserve = HeapReserve(GROUP_RESERVED_BYTES)
 
     async def run(self, coordinator_socket: socket.socket) -> None:
         """Serve until the coordinator closes the socket, which its death does too."""
         loop = asyncio.get_running_loop()
         self._result = loop.create_future()
+        await self._reserve.fill_reserve()
         try:
             async with asyncio.TaskGroup() as self.tasks:
                 create_connection = partial(Connection, self.endpoint, ToGroup, self)
@@ -86,6 +89,7 @@ class GroupServer:
         self._coordinator.send_message(message)
 
     def _start_group(self, start: StartGroup, monotonic_s: float) -> None:
+        self._reserve.release_reserve()
         self.core = GroupCore(start, self, monotonic_s)
         self.tasks.create_task(self._send_ticks())
 

@@ -8,18 +8,19 @@ from splitserve.coordinator.config import CoordinatorConfig
 from splitserve.coordinator.gateway_server import GatewayServer
 from splitserve.coordinator.group_handle import GroupFailedError
 from splitserve.coordinator.group_pool import GroupProcessPool
-from splitserve.coordinator.heap_reserve import HeapReserve
+from splitserve.coordinator.heap_reserve import HeapReserve, estimate_takeover_bytes
 from splitserve.coordinator.interface import Event
 from splitserve.coordinator.model_store import ModelStore
 from splitserve.coordinator.preemption import PreemptionMonitor
 from splitserve.coordinator.term import Term
+from splitserve.coordinator.warm_endpoint import WarmEndpoint
 from splitserve.errors import UserError, get_first_error
 from splitserve.model.loader import Model
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.session_messages import Announcement, ClusterStatus, FromGateway
 from splitserve.tokenlog.election import win_election
 from splitserve.tokenlog.etcd import EtcdClient
-from splitserve.tokenlog.prefetch import PromptPrefetcher
+from splitserve.tokenlog.prefetch import SessionPrefetcher
 from splitserve.tokenlog.transaction import LeadershipLostError
 
 logger = logging.getLogger(__name__)
@@ -40,7 +41,7 @@ class CoordinatorServer:
             self._dispatch_event, self._build_announcement, self._preemption.record_report
         )
         self._pool = GroupProcessPool(config.group_command, config.topology.group_count)
-        self._reserve = HeapReserve(config.topology, config.settings)
+        self._reserve = HeapReserve(estimate_takeover_bytes(config.topology, config.settings))
         self._term: Term | None = None
         self._log_leader: str | None = None
         self._log_problem: str | None = "the log's members have not answered yet"
@@ -68,15 +69,20 @@ class CoordinatorServer:
     async def _serve_term(self, etcd: EtcdClient) -> None:
         await self._pool.fill()
         logger.info("standing by")
-        prefetcher = PromptPrefetcher(etcd, self._config.cluster_name)
+        prefetcher = SessionPrefetcher(etcd, self._config.cluster_name)
+        endpoint = WarmEndpoint(self._config.credentials)
+        addresses = self._config.worker_addresses.values()
         async with asyncio.TaskGroup() as tasks:
-            prefetching = tasks.create_task(prefetcher.run())
-            reserving = tasks.create_task(self._reserve.fill_reserve())
+            preparations = [
+                tasks.create_task(prefetcher.run()),
+                tasks.create_task(self._reserve.fill_reserve()),
+                tasks.create_task(endpoint.maintain_idle_connections(addresses)),
+            ]
             leadership = await win_election(
                 etcd, self._config.cluster_name, self._config.name, self._preemption.should_preempt
             )
-            prefetching.cancel()
-            reserving.cancel()
+            for task in preparations:
+                task.cancel()
         self._reserve.release_reserve()
         logger.info("elected at epoch %d", leadership.epoch)
         self._endpoint.epoch = leadership.epoch
@@ -88,9 +94,9 @@ class CoordinatorServer:
             leadership,
             self._gateways,
             self._pool,
-            prefetcher.chunks,
+            endpoint,
+            prefetcher.take_cache(),
         )
-        prefetcher.chunks.clear()
         try:
             await self._term.run()
         except* LeadershipLostError:
@@ -102,6 +108,7 @@ class CoordinatorServer:
         except* Exception:
             logger.exception("resigning after an internal error")
         self._term = None
+        endpoint.close_idle_connections()
         self._preemption.record_term_end()
 
     def _dispatch_event(self, event: Event) -> None:

@@ -1,6 +1,7 @@
 """Connects one term's core to its groups, workers, gateways, the token log and the clock."""
 
 import asyncio
+import logging
 import time
 from collections.abc import Sequence
 
@@ -16,13 +17,18 @@ from splitserve.coordinator.model_store import ModelStore
 from splitserve.coordinator.worker_client import ClientContext, WorkerClient
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.session_messages import ToGateway
-from splitserve.rpc.worker_messages import FromWorker, Hello
+from splitserve.rpc.worker_messages import Hello
 from splitserve.tokenlog.election import Leadership
 from splitserve.tokenlog.entries import LogEntry
 from splitserve.tokenlog.etcd import EtcdClient
 from splitserve.tokenlog.log import TokenLog
+from splitserve.tokenlog.prefetch import PrefetchCache
 from splitserve.tokenlog.reader import split_sequence
 
+logger = logging.getLogger(__name__)
+
+PROGRESS_INTERVAL_S = 0.2
+PROGRESS_DURATION_S = 6.0
 MIN_LOAD_INTERVAL_S = 0.025  # Each new session needs a lookup, so those of a burst share a request.
 # Admitting all sessions of a takeover in one event would delay the heartbeat past its timeout.
 LOAD_PAGE_SIZE = 256
@@ -41,21 +47,23 @@ class Term:
         leadership: Leadership,
         gateways: GatewayServer,
         pool: GroupProcessPool,
-        prefetched_chunks: dict[bytes, bytes],
+        endpoint: Endpoint,
+        prefetched: PrefetchCache,
     ) -> None:
         self.core: CoordinatorCore | None = None  # Set only while the term serves.
         self._config = config
         self._store = store
         self._leadership = leadership
         self._gateways = gateways
-        self._log = TokenLog(etcd, leadership, self, config.retention_s, prefetched_chunks)
+        self._log = TokenLog(etcd, leadership, self, config.retention_s, prefetched)
         self._worker_problems: dict[str, str] = {}
-        self._endpoint = Endpoint(FromWorker, config.credentials)
+        self._endpoint = endpoint
         self._pool = pool
         self._groups: dict[int, GroupProcess] = {}
         self._workers: dict[int, WorkerClient] = {}
         self._requested_session_ids: list[str] = []
         self._loaded_at = 0.0
+        self._elected_at, self._start_cpu_s = time.monotonic(), time.process_time()
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def run(self) -> None:
@@ -84,6 +92,8 @@ class Term:
             try:
                 self._gateways.send_announcement()
                 tasks.create_task(self._send_ticks())
+                if leadership.cluster_state:
+                    tasks.create_task(self._log_progress(self.core))
                 await self._failure
             finally:
                 self.core = None
@@ -184,7 +194,13 @@ class Term:
             await asyncio.sleep(delay_s)
         self._loaded_at = time.monotonic()
         session_ids, self._requested_session_ids = self._requested_session_ids, []
+        missing_ids = []  # Last, so that no interrupted answer waits for a new turn's lookup.
         for page in split_sequence(session_ids, LOAD_PAGE_SIZE):
+            if sessions := await self._log.load_prefetched_sessions(page):
+                self.dispatch_event(events.SessionsLoaded(list(sessions), sessions))
+                await asyncio.sleep(0)
+            missing_ids += [session_id for session_id in page if session_id not in sessions]
+        for page in split_sequence(missing_ids, LOAD_PAGE_SIZE):
             self.dispatch_event(events.SessionsLoaded(page, await self._log.load_sessions(page)))
 
     async def _run_log(self) -> None:
@@ -192,6 +208,31 @@ class Term:
             await self._log.run()
         finally:
             self.core = None
+
+    async def _log_progress(self, core: CoordinatorCore) -> None:
+        """Log the phases of a takeover, until 99% of the sessions have started."""
+        elapsed_s, is_finished = 0.0, False
+        while elapsed_s < PROGRESS_DURATION_S and not is_finished:
+            await asyncio.sleep(PROGRESS_INTERVAL_S)
+            elapsed_s, admission = time.monotonic() - self._elected_at, core.admission
+            started_count = sum(not run.unconfirmed_bytes for run in admission.running.values())
+            logger.info(
+                "%.2f s after the election (CPU %.2f s): %d workers ready, %d groups adopted; "
+                "%d sessions loading, %d queued, %d assigned, %d started; %d commits",
+                elapsed_s,
+                time.process_time() - self._start_cpu_s,
+                sum(worker.has_weights for worker in core.membership.workers.values()),
+                sum(group.is_adopted for group in core.groups.values()),
+                core.sessions.loading_count,
+                admission.queued_count,
+                len(admission.running),
+                started_count,
+                self._log.counters["log_commits"],
+            )
+            total_count = (
+                core.sessions.loading_count + admission.queued_count + len(admission.running)
+            )
+            is_finished = started_count >= 0.99 * total_count and not admission.is_taking_over
 
     async def _send_ticks(self) -> None:
         while True:

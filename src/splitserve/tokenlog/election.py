@@ -28,6 +28,7 @@ class Leadership:
     record: LeaderRecord
     revision: int
     cluster_state: bytes | None
+    previous_nonce: int | None = None
 
     @property
     def epoch(self) -> int:
@@ -57,7 +58,8 @@ async def win_election(
         )
         with contextlib.suppress(LeadershipLostError):
             revision = await FencedTransaction(keys.leader, previous, record).commit(client)
-            return Leadership(keys, record, revision, await _read_state(client, keys, revision))
+            state = await _read_state(client, keys, revision)
+            return Leadership(keys, record, revision, state, previous.nonce if previous else None)
 
 
 async def _wait_for_leader_timeout(

@@ -14,8 +14,9 @@ from splitserve.tokenlog.catalog import Catalog
 from splitserve.tokenlog.election import Leadership
 from splitserve.tokenlog.entries import EpochAdvanced, LogEntry, StoredSession, TokensAppended
 from splitserve.tokenlog.etcd import EtcdClient
-from splitserve.tokenlog.etcd_messages import KeyValue, select_prefix
+from splitserve.tokenlog.etcd_messages import KeyValue, select_key, select_prefix
 from splitserve.tokenlog.keys import BUCKET_COUNT, hash_session_id, parse_key_suffix
+from splitserve.tokenlog.prefetch import PrefetchCache
 from splitserve.tokenlog.reader import SnapshotReader, skip_damaged_session, split_sequence
 from splitserve.tokenlog.records import BatchRecord, IndexRecord, decode_record
 from splitserve.tokenlog.transaction import LeadershipLostError
@@ -42,11 +43,17 @@ CHUNK_CACHE_DURATION_S = 20.0
 READ_GROUP_SIZE = 64
 MAX_CONCURRENT_READS = 4
 SCAN_PAGE_SIZE = 256
-REPLAY_PAGE_SIZE = 128
+REPLAY_PAGE_SIZE = 4096  # Keys.
 SCAN_PAUSE_S = 0.1
+SCAN_DELAY_PER_SESSION_S = 0.001  # The scan would compete with the sessions that are resuming.
 
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
+
+
+def get_commit_interval(token_count: int) -> float:
+    spacing_s = COMMIT_INTERVAL_PER_TOKEN_S * token_count
+    return min(MIN_COMMIT_INTERVAL_S + spacing_s, MAX_COMMIT_INTERVAL_S)
 
 
 class LogListener(Protocol):
@@ -66,7 +73,7 @@ class TokenLog:
         leadership: Leadership,
         listener: LogListener,
         retention_s: float,
-        prefetched_chunks: dict[bytes, bytes] | None = None,
+        prefetched: PrefetchCache | None = None,
     ) -> None:
         self.counters = {"log_commits": 0, "log_commit_us": 0}
         self._client = client
@@ -75,7 +82,10 @@ class TokenLog:
         self._catalog = Catalog(retention_s)
         self._writer = LogWriter(self._keys, leadership.record, self._catalog)
         self._revision = leadership.revision  # Of the last commit. It matches the writer's tail.
-        self._chunk_cache: dict[bytes, bytes] | None = dict(prefetched_chunks or {})
+        if prefetched is None or prefetched.leader_nonce != leadership.previous_nonce:
+            prefetched = PrefetchCache()
+        self._prefetched = prefetched
+        self._chunk_cache: dict[bytes, bytes] | None = prefetched.chunks
         self._committed_entry_count = 0
         self._unreported_batch: Batch | None = None
         self._expiring_tags: Sequence[int] = ()
@@ -99,11 +109,24 @@ class TokenLog:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self._recover_state())
                 group.create_task(self._look_up_queued_tags())
-                group.create_task(self._expire_chunk_cache())
+                group.create_task(self._expire_caches())
                 while True:
                     await self._commit_batch()
         except ExceptionGroup as errors:
             raise get_first_error(errors) from None
+
+    async def load_prefetched_sessions(
+        self, session_ids: Sequence[str]
+    ) -> dict[str, StoredSession]:
+        """Like `load_sessions`, but only for the sessions whose first load needs no read."""
+        await self._is_recovered.wait()
+        sessions = {}
+        for session_id in session_ids if self._prefetched.sessions else ():
+            tag = self._replayed_tags.get(id_digest := hash_session_id(session_id))
+            if tag in self._catalog.sessions and (session := self._prefetched.pop_session(tag)):
+                sessions[session_id] = session
+                del self._replayed_tags[id_digest]
+        return sessions
 
     async def load_sessions(self, session_ids: Sequence[str]) -> dict[str, StoredSession]:
         """Return the committed state of each intact session. Requires `run` to be running."""
@@ -158,8 +181,7 @@ class TokenLog:
         self._report_commit()
 
         if not batch.has_backlog:
-            spacing_s = COMMIT_INTERVAL_PER_TOKEN_S * len(batch.tokens.tags)
-            interval_s = min(MIN_COMMIT_INTERVAL_S + spacing_s, MAX_COMMIT_INTERVAL_S)
+            interval_s = get_commit_interval(len(batch.tokens.tags))
             await asyncio.sleep(start_time + interval_s - time.monotonic())
         if not (batch.has_backlog or batch.has_maintenance):
             with contextlib.suppress(TimeoutError):
@@ -176,16 +198,14 @@ class TokenLog:
 
     async def _recover_state(self) -> None:
         """Replay the batch records, which loads and commits wait for. Then complete the catalog."""
-        async for item in self._scan_prefix(self._keys.batch_prefix, REPLAY_PAGE_SIZE):
-            self._writer.apply_record(decode_record(item.key, item.value, BatchRecord))
-            await asyncio.sleep(0)
-        await self._look_up_tags(self._writer.finish_replay())
+        await self._replay_batch_records()
         self._replayed_tags = {
             index.id_digest: tag for tag, index in self._catalog.sessions.items()
         }
         self._is_recovered.set()
         self._has_work.set()
 
+        await asyncio.sleep(SCAN_DELAY_PER_SESSION_S * len(self._replayed_tags))
         for prefix in map(self._keys.get_index_prefix, range(BUCKET_COUNT)):
             while self._loading_id_count > READ_GROUP_SIZE:  # Clients wait for these.
                 await asyncio.sleep(SCAN_PAUSE_S)
@@ -200,9 +220,37 @@ class TokenLog:
             async for item in self._scan_prefix(prefix, SCAN_PAGE_SIZE, keys_only=True):
                 self._catalog.record_stored_chunk(parse_key_suffix(item.key))
 
-    async def _expire_chunk_cache(self) -> None:
+    async def _replay_batch_records(self) -> None:
+        async def read_records(keys: Sequence[bytes]) -> None:
+            results = await self._create_reader().read_ranges(map(select_key, keys))
+            for item in itertools.chain(*results):
+                records[item.key] = decode_record(item.key, item.value, BatchRecord)
+
+        records = self._prefetched.records
+        items = self._scan_prefix(self._keys.batch_prefix, REPLAY_PAGE_SIZE, keys_only=True)
+        keys = [item.key async for item in items]
+        missing_keys = [key for key in keys if key not in records]
+        await self._read_in_groups(missing_keys, read_records)
+        for group in split_sequence(keys, READ_GROUP_SIZE):
+            for key in group:
+                self._writer.apply_record(records[key])
+            await asyncio.sleep(0)
+        tags = self._writer.finish_replay()
+        indexes = self._prefetched.apply_tail(self._writer.tail.copy_segments(tags))
+        for index in indexes:  # A later batch record would have recorded the session's removal.
+            self._catalog.record_lookup(index.tag, index)
+        await self._look_up_tags(tags)
+        logger.info(
+            "replayed %d batch records with %d sessions; %d and %d were prefetched",
+            len(keys),
+            len(tags),
+            len(keys) - len(missing_keys),
+            len(indexes),
+        )
+
+    async def _expire_caches(self) -> None:
         await asyncio.sleep(CHUNK_CACHE_DURATION_S)
-        self._chunk_cache = None
+        self._chunk_cache, self._prefetched = None, PrefetchCache()
 
     async def _look_up_queued_tags(self) -> NoReturn:
         """Unblock the queue when an entry's session is one that the scan has not reached."""

@@ -85,21 +85,36 @@ class SnapshotReader:
                 indexes[index.tag] = index
         return indexes
 
+    async def read_session_records(
+        self, tags: Sequence[int]
+    ) -> dict[int, tuple[HeaderRecord, Segment]]:
+        """Return the header and the checkpointed output of each intact session."""
+        keys, records = self._keys, {}
+        results = await self.read_ranges(select_prefix(keys.get_session_prefix(t)) for t in tags)
+        for tag, items in zip(tags, results, strict=True):
+            with skip_damaged_session():
+                key, output = keys.get_header_key(tag), Segment(tag)
+                header = decode_record(key, _get_first_value(key, items), HeaderRecord)
+                for item in items[1:]:
+                    output.merge_segment(decode_record(item.key, item.value, Segment))
+                records[tag] = header, output
+        return records
+
     async def read_sessions(
         self, indexes: Mapping[int, IndexRecord], tail: Mapping[int, Segment]
     ) -> list[StoredSession]:
         """`tail` has the tokens that were only in batch records at this reader's revision."""
-        results = await self.read_ranges(
-            select_prefix(self._keys.get_session_prefix(tag)) for tag in indexes
-        )
+        records = await self.read_session_records(list(indexes))
         chunk_keys, chunks = self.list_chunk_keys(indexes), self._chunks
         await self.read_chunks(set().union(*chunk_keys.values()))
         sessions = []
-        for tag, items in zip(indexes, results, strict=True):
+        for tag, (header, output) in records.items():
             if all(key in chunks for key in chunk_keys[tag]):
-                prompt = b"".join(chunks[key] for key in chunk_keys[tag])
                 with skip_damaged_session():
-                    sessions.append(self._assemble_session(tag, prompt, items, tail.get(tag)))
+                    if tag in tail:
+                        output.merge_segment(tail[tag])
+                    prompt = b"".join(chunks[key] for key in chunk_keys[tag])
+                    sessions.append(assemble_session(header, prompt, output))
         return sessions
 
     def list_chunk_keys(self, indexes: Mapping[int, IndexRecord]) -> dict[int, list[bytes]]:
@@ -137,32 +152,25 @@ class SnapshotReader:
             return [list(itertools.chain(*results))]
         return response.get_ranges()
 
-    def _assemble_session(
-        self, tag: int, prompt: bytes, items: list[KeyValue], tail: Segment | None
-    ) -> StoredSession:
-        header_key = self._keys.get_header_key(tag)
-        header = decode_record(header_key, _get_first_value(header_key, items), HeaderRecord)
-        output = Segment(tag)
-        for item in items[1:]:
-            output.merge_segment(decode_record(item.key, item.value, Segment))
-        if tail:
-            output.merge_segment(tail)
-        if output.start:
-            raise DamagedRecordError(f"session tag {tag} lacks its first {output.start} tokens")
-        request = msgspec.structs.replace(header.request, prompt=prompt)
-        if len(output.logprobs) != len(output.token_ids) * request.sampling.logprob_bytes:
-            raise DamagedRecordError(
-                f"session tag {tag} has {len(output.logprobs)} bytes of log probabilities for "
-                f"{len(output.token_ids)} tokens"
-            )
-        return StoredSession(
-            tag,
-            request,
-            header.cached_token_count,
-            output.token_ids,
-            output.finish_reason,
-            output.logprobs,
+
+def assemble_session(header: HeaderRecord, prompt: bytes, output: Segment) -> StoredSession:
+    tag = output.tag
+    if output.start:
+        raise DamagedRecordError(f"session tag {tag} lacks its first {output.start} tokens")
+    request = msgspec.structs.replace(header.request, prompt=prompt)
+    if len(output.logprobs) != len(output.token_ids) * request.sampling.logprob_bytes:
+        raise DamagedRecordError(
+            f"session tag {tag} has {len(output.logprobs)} bytes of log probabilities for "
+            f"{len(output.token_ids)} tokens"
         )
+    return StoredSession(
+        tag,
+        request,
+        header.cached_token_count,
+        output.token_ids,
+        output.finish_reason,
+        output.logprobs,
+    )
 
 
 def _get_first_value(expected_key: bytes, items: list[KeyValue]) -> bytes:

@@ -1,0 +1,132 @@
+"""One group's workers in one process. They speak the real protocol, but compute nothing.
+
+They share one block table, so every copy is up to date. A token's id is its position in the
+context, modulo `VOCAB_SIZE`.
+"""
+
+import asyncio
+import signal
+from array import array
+
+import numpy as np
+
+from splitserve.rpc import worker_messages as messages
+from splitserve.rpc.endpoint import Endpoint
+from splitserve.tensor.graph import hash_graph
+from splitserve.tensor.self_test import EXPECTED_DIGEST
+from splitserve.worker.blocks import BlockTable
+from splitserve.worker.peer_messages import ToWorker
+
+VOCAB_SIZE = 4096
+PIPELINE_TIME_S = 0.045
+
+
+class StandInGroup:
+    def __init__(self, placement, credentials):
+        self.table = BlockTable(placement.block_count, placement.block_size, change_count=1)
+        self.workers_by_id = {}
+        self.pending_step_ids = {}
+        self._pipeline_time_s = 0
+        worker_count = placement.topology.shard_count * placement.topology.copy_count
+        self._workers = [StandInWorker(self, credentials) for _ in range(worker_count)]
+
+    async def run(self):
+        """Print the workers' addresses. Steps take no time until SIGUSR1 ends the preload."""
+        asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, self._end_preload)
+        servers = [await w.endpoint.listen("127.0.0.1", 0, w) for w in self._workers]
+        print(*(f"127.0.0.1:{item.sockets[0].getsockname()[1]}" for item in servers), flush=True)
+        await asyncio.Future()
+
+    def run_step(self, step):
+        def send_result():
+            self.pending_step_ids.pop(step.step_id, None)
+            scheduler.send_message(messages.StepResult(step.step_id, step.epoch, outputs.tobytes()))
+
+        for header in step.headers:
+            self.table.assign_header(header)
+        outputs = array("i")
+        for segment in np.frombuffer(step.segments, messages.SEGMENT).tolist():
+            block, _, position, row_count, is_sampled = segment
+            self.extend_block(block, position % self.table.block_size + row_count)
+            if is_sampled:
+                outputs.append((position + row_count) % VOCAB_SIZE)
+        self.pending_step_ids[step.step_id] = None
+        scheduler = self.workers_by_id[step.route[-1]].scheduler
+        asyncio.get_running_loop().call_later(self._pipeline_time_s, send_result)
+
+    def extend_block(self, block, valid_length):
+        lengths = self.table.blocks["valid_length"]
+        lengths[block] = max(lengths[block], valid_length)
+        self.table.mark_changed(block)
+
+    def _end_preload(self):
+        self._pipeline_time_s = PIPELINE_TIME_S
+
+
+class StandInWorker:
+    def __init__(self, group, credentials):
+        self.endpoint = Endpoint(ToWorker, credentials)
+        self.scheduler = None
+        self._group = group
+        self._graphs = []
+        self._configuration_version = 0
+
+    def handle_open(self, connection):
+        """Every connection is accepted."""
+
+    def handle_close(self, connection):
+        """The coordinator reconnects."""
+
+    def handle_message(self, connection, envelope):
+        if envelope.request_id:
+            reply = self._answer_request(connection, envelope.message)
+            connection.send_reply(envelope.request_id, reply)
+        elif connection is self.scheduler:
+            self._apply_command(envelope.message)
+
+    def _answer_request(self, connection, request):
+        match request:
+            case messages.Hello():
+                incarnation = self.endpoint.incarnation
+                return messages.WorkerInfo(incarnation, 1, 0, EXPECTED_DIGEST, {}, "", self._graphs)
+            case messages.RegisterGraph(graph):
+                self._graphs = [hash_graph(graph)]
+            case messages.AttachScheduler(term) if term >= self._configuration_version >> 40:
+                self.scheduler = connection
+        return messages.Done()
+
+    def _apply_command(self, command):
+        group, table = self._group, self._group.table
+        match command:
+            case messages.Step():
+                group.run_step(command)
+            case messages.Poll():
+                self.scheduler.send_message(self._build_report(command))
+            case messages.Configure():
+                group.workers_by_id[command.worker_id] = self
+                self._configuration_version, self.endpoint.epoch = command.version, command.epoch
+            case messages.CopyBlocks(copies):
+                for copy in copies:
+                    table.assign_header(copy.target)
+                    group.extend_block(copy.target.block, copy.token_count)
+            case messages.DropBlocks(blocks):
+                for block, generation in blocks:
+                    if table.get_generation(block) == generation:
+                        table.clear_block(block)
+
+    def _build_report(self, poll):
+        table = self._group.table
+        return messages.Report(
+            poll_id=poll.poll_id,
+            configuration_version=self._configuration_version,
+            change_count=table.change_count,
+            block_states=table.encode_states(table.list_changed_blocks(poll.since)),
+            headers=None if poll.since else list(table.headers.values()),
+            pending_steps=list(self._group.pending_step_ids),
+            running_us=0,
+            running_row_count=0,
+            finished_steps=[],
+            probed_by=[],
+            step_count=0,
+            overrun_count=0,
+        )

@@ -1,0 +1,77 @@
+"""A standby's cache saves reads, and never changes what a new leader loads."""
+
+import time
+
+from splitserve.tokenlog.entries import SessionDeleted, SessionFinished, StoredSession
+from splitserve.tokenlog.prefetch import SessionPrefetcher
+from tests.tokenlog.harness import create_entry, create_tokens, run_coordinator
+
+SESSION_IDS = [f"session-{tag}" for tag in range(1, 5)]
+
+
+def set_checkpoint_interval(monkeypatch, interval_s):
+    monkeypatch.setattr("splitserve.tokenlog.writer.CHECKPOINT_INTERVAL_S", interval_s)
+
+
+async def run_checkpoint(leader, monkeypatch):
+    set_checkpoint_interval(monkeypatch, 0)
+    await leader.wait_for_key_counts(batch=0)
+    set_checkpoint_interval(monkeypatch, float("inf"))
+
+
+async def test_commits_after_the_last_fetch_are_not_missed(client, monkeypatch):
+    prefetcher, entries = SessionPrefetcher(client, "test"), list(map(create_entry, range(1, 5)))
+    async with run_coordinator(client) as leader:
+        await leader.commit_entries(*entries, *create_tokens(1, 0, 3))
+        await run_checkpoint(leader, monkeypatch)
+        await leader.commit_entries(
+            *create_tokens(1, 3, 5), *create_tokens(2, 0, 5), *create_tokens(3, 0, 5)
+        )
+        await prefetcher.fetch_sessions()
+        await leader.commit_entries(
+            *create_tokens(1, 5, 9),
+            SessionFinished(2, "stop"),
+            SessionDeleted(3),
+            *create_tokens(4, 0, 2),
+        )
+    async with run_coordinator(client, prefetched=prefetcher.take_cache()) as leader:
+        await run_checkpoint(leader, monkeypatch)
+        assert await leader.log.load_prefetched_sessions(SESSION_IDS) == {
+            "session-1": StoredSession(1, entries[0].request, 7, list(range(9)), None),
+            "session-2": StoredSession(2, entries[1].request, 7, list(range(5)), "stop"),
+        }
+        assert not await leader.log.load_prefetched_sessions(SESSION_IDS)
+        assert await leader.load_tokens(4) == [0, 1]
+
+
+async def test_checkpoint_of_unfetched_tokens_makes_the_leader_read(client, monkeypatch):
+    lagging, current = (SessionPrefetcher(client, "test") for _ in range(2))
+    async with run_coordinator(client) as leader:
+        await run_checkpoint(leader, monkeypatch)
+        await leader.commit_entries(create_entry(1), *create_tokens(1, 0, 3))
+        await lagging.fetch_sessions()
+        await current.fetch_sessions()
+        await leader.commit_entries(*create_tokens(1, 3, 6))
+        await run_checkpoint(leader, monkeypatch)
+        await leader.commit_entries(*create_tokens(1, 6, 9))
+        await current.fetch_sessions()
+    assert current.cache.sessions[1].output.token_ids == list(range(9))
+    async with run_coordinator(client, prefetched=lagging.take_cache()) as leader:
+        assert not await leader.log.load_prefetched_sessions(SESSION_IDS)
+        assert await leader.load_tokens(1) == list(range(9))
+
+
+async def test_cache_of_another_term_is_ignored_and_idle_sessions_are_evicted(client, monkeypatch):
+    prefetcher = SessionPrefetcher(client, "test")
+    async with run_coordinator(client) as leader:
+        await run_checkpoint(leader, monkeypatch)
+        await leader.commit_entries(create_entry(1), create_entry(2), *create_tokens(1, 0, 5))
+        await prefetcher.fetch_sessions()
+    cache = prefetcher.take_cache()
+    assert (list(cache.sessions), len(cache.chunks)) == ([1], 3)
+    async with run_coordinator(client):
+        pass
+    async with run_coordinator(client, prefetched=cache) as leader:
+        assert not await leader.log.load_prefetched_sessions(SESSION_IDS)
+    cache.evict_items(seen_before=time.monotonic())
+    assert not (cache.sessions or cache.chunks or cache.records)
