@@ -3,6 +3,7 @@
 import itertools
 from collections import Counter, OrderedDict
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from splitserve.coordinator.affinity import hash_prefixes
 from splitserve.coordinator.clock import TAKEOVER_GRACE_S, Clock
@@ -22,6 +23,8 @@ LOAD_COST_TOKENS = 200  # The cached tokens worth giving up for a group with one
 SHORT_PROMPT_BLOCKS = 2  # With no more to compute, a prompt overtakes the long ones in its group.
 MAX_STARTS_PER_CALL = 256  # The next tick continues, so the log's heartbeat is not delayed.
 MAX_UNCONFIRMED_BYTES = MAX_BODY_SIZE // 4  # Of requests on their way to the groups.
+RECONNECTION_HOLD_S = 0.5
+OUTAGE_GRACE_S = 2.0  # As long as the failure detector waits for a silent worker.
 EVACUATION_DELAY_S = 1.0  # A move recomputes the whole context, which a reconnection does not.
 
 
@@ -34,6 +37,14 @@ class Run:
     group: GroupHandle
     unconfirmed_block_count: int
     unconfirmed_bytes: int
+
+
+class Hold(NamedTuple):
+    """Capacity that a stopped answer keeps in its group, in case its client reconnects."""
+
+    group: GroupHandle
+    block_count: int
+    expires_at: float
 
 
 class Admission:
@@ -60,6 +71,7 @@ class Admission:
         self._label_queue: dict[Sequence, bool] = {}
         self._queued_hashes: dict[Sequence, list[int]] = {}
         self._tenant_loads: Counter[str] = Counter()
+        self._holds: dict[Sequence, Hold] = {}
 
     @property
     def queued_count(self) -> int:
@@ -69,6 +81,12 @@ class Admission:
     def is_taking_over(self) -> bool:
         is_early = self._clock.now < TAKEOVER_GRACE_S
         return is_early and not all(group.is_adopted for group in self._groups.values())
+
+    @property
+    def is_outage_new(self) -> bool:
+        """Whether a reconnection or a standby's takeover may still end the outage in time."""
+        serving_at = max(group.serving_at for group in self._groups.values() if group.is_active)
+        return serving_at > 0 and self._clock.now < serving_at + OUTAGE_GRACE_S
 
     def is_queue_full(self, tenant: str) -> bool:
         count = sum(
@@ -93,6 +111,20 @@ class Admission:
     def submit_sequence(self, sequence: Sequence, *, is_resumed: bool) -> None:
         self._enqueue_sequence(sequence, is_resumed=is_resumed, is_first=False)
         self.admit_sequences()
+
+    def hold_capacity(self, sequence: Sequence) -> None:
+        """Call this before `withdraw_sequence`, so that a queued sequence cannot displace it."""
+        if (run := self.running.get(sequence)) and sequence.position:
+            block_count = sequence.count_max_blocks(self._block_size)
+            expires_at = self._clock.now + RECONNECTION_HOLD_S
+            self._holds[sequence] = Hold(run.group, block_count, expires_at)
+            run.group.hold_count += 1
+            run.group.unconfirmed_block_count += block_count
+
+    def expire_holds(self) -> None:
+        for sequence, hold in list(self._holds.items()):
+            if hold.expires_at < self._clock.now:
+                self._release_hold(sequence)
 
     def withdraw_sequence(self, sequence: Sequence) -> None:
         if run := self.running.get(sequence):
@@ -124,6 +156,11 @@ class Admission:
         while self._label_queue:
             sequence, is_resumed = self._label_queue.popitem()
             self._enqueue_sequence(sequence, is_resumed=is_resumed, is_first=True)
+
+    def requeue_adopted_sequences(self, group: GroupHandle) -> None:
+        for sequence in [item for item in self._label_queue if item.tag in group.adopted_lengths]:
+            is_resumed = self._label_queue.pop(sequence)
+            self._enqueue_sequence(sequence, is_resumed=is_resumed, is_first=False)
 
     def admit_sequences(self) -> None:
         is_cache_unknown = self.is_taking_over or self._labeller.is_awaited
@@ -180,6 +217,7 @@ class Admission:
         if group is None or self._unconfirmed_bytes > MAX_UNCONFIRMED_BYTES:
             return False
         self.withdraw_sequence(sequence)
+        self._release_hold(sequence)
         size = sequence.tokens.itemsize * len(sequence.tokens) + len(sequence.request.metadata)
         run = Run(next(self._run_ids), sequence, group, block_count, size)
         self._unconfirmed_bytes += size
@@ -198,12 +236,14 @@ class Admission:
     def _choose_group(
         self, sequence: Sequence, hashes: list[int], block_count: int
     ) -> GroupHandle | None:
+        if (hold := self._holds.get(sequence)) and hold.group.is_serving:
+            return hold.group
         costs: dict[GroupHandle, tuple[int, int, int]] = {}
         for group in self._groups.values():
             # After a takeover, a session returns to its group: the loads are still incomplete.
             adopted_count = group.adopted_lengths.get(sequence.tag, 0)
             is_open = group.is_serving and (group.is_active or adopted_count)
-            if not is_open or group.run_count >= self._settings.max_running:
+            if not is_open or group.run_count + group.hold_count >= self._settings.max_running:
                 continue
             cached_count = group.count_cached_blocks(sequence.tag, hashes)
             # Only the group knows whether running sequences have reserved the cached blocks.
@@ -222,6 +262,11 @@ class Admission:
         self._tenant_loads[run.sequence.tenant] -= 1
         run.group.run_count -= 1
         self._release_reservation(run)
+
+    def _release_hold(self, sequence: Sequence) -> None:
+        if hold := self._holds.pop(sequence, None):
+            hold.group.hold_count -= 1
+            hold.group.unconfirmed_block_count -= hold.block_count
 
     def _release_reservation(self, run: Run) -> None:
         run.group.unconfirmed_block_count -= run.unconfirmed_block_count

@@ -5,6 +5,8 @@ the model store. Ids never change, so choices made from different versions of th
 cycle. No live state is needed: a peer that serves refuses, and the reader skips a dead or slow one.
 """
 
+from itertools import islice
+
 from splitserve.coordinator.cluster_state import ClusterRecord, WorkerRecord
 
 MAX_PEER_COUNT = 3  # With one replica, the chain continues past a group that is down.
@@ -14,7 +16,7 @@ def list_blob_sources(record: ClusterRecord, worker_id: int) -> list[tuple[str, 
     """Return, for each shard, the addresses of the worker's predecessors, nearest first."""
     predecessors = record.workers[:worker_id][::-1]
     return [
-        tuple(peer.address for peer in predecessors if _loads_shard(peer, shard))[:MAX_PEER_COUNT]
+        tuple(islice((p.address for p in predecessors if _loads_shard(p, shard)), MAX_PEER_COUNT))
         for shard in range(record.placement.topology.shard_count)
     ]
 

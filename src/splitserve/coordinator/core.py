@@ -109,6 +109,7 @@ class CoordinatorCore:
             self.groups.broadcast_command(group_messages.RenewLease(self._commits.lease_s))
             self.membership.reconcile_slots()
             self.admission.evacuate_groups()
+            self.admission.expire_holds()
         if self._session_timer.restart_if_due():
             self.sessions.review_sessions()
         self.admission.admit_sequences()
@@ -127,7 +128,7 @@ class CoordinatorCore:
                 self.membership.epochs.append_proposals()
             case group_messages.BlocksAdopted(chain_lengths):
                 self._labeller.record_adoption(group, chain_lengths)
-                self.admission.requeue_unlabelled_sequences()
+                self.admission.requeue_adopted_sequences(group)
             case group_messages.WorkerDefect():
                 self.membership.handle_defect(message)
 

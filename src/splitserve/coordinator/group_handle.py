@@ -7,8 +7,11 @@ from splitserve.coordinator.cluster_state import ClusterRecord
 from splitserve.coordinator.interface import Effects
 from splitserve.coordinator.settings import Settings
 
-SILENCE_TIMEOUT_S = 3.0
+# About twice the election timeout, which a host that starves its processes would reach first.
+SILENCE_TIMEOUT_S = 1.5
 START_TIMEOUT_S = 20.0  # A group that joins at run time has no process yet.
+
+Outbox = dict[int, list[messages.GroupCommand]]  # The unsent commands, by group index.
 
 
 class GroupFailedError(Exception):
@@ -16,10 +19,9 @@ class GroupFailedError(Exception):
 
 
 class GroupHandle:
-    def __init__(self, index: int, record: ClusterRecord, clock: Clock) -> None:
+    def __init__(self, index: int, record: ClusterRecord, clock: Clock, outbox: Outbox) -> None:
         self.index = index
         self.status = messages.GroupStatus()
-        self.unsent_commands: list[messages.GroupCommand] = []
         self.change_count = 0  # The `ReplicaChange` messages sent.
         self.serving_at = 0.0  # When it last had no outage.
         self.expires_at = clock.now + START_TIMEOUT_S
@@ -27,12 +29,14 @@ class GroupHandle:
         self.is_adopted = False
         self.adopted_lengths: dict[int, int] = {}  # As in `BlocksAdopted`.
         self.run_count = 0
+        self.hold_count = 0
         self.prefill_token_count = 0  # As in `status`, plus an estimate for the later runs.
         self.available_block_count = record.placement.block_count
-        self.unconfirmed_block_count = 0  # For the runs that it has neither started nor declined.
+        self.unconfirmed_block_count = 0  # For holds, and for runs that it has yet to answer.
         self.has_declined = False  # Since `available_block_count` last changed.
         self._record = record
         self._clock = clock
+        self._outbox = outbox
         self._removal_counts: dict[int, int] = {}  # `change_count` at each worker's last removal.
 
     @property
@@ -62,10 +66,12 @@ class GroupHandle:
             self.change_count += 1
             if isinstance(command, messages.RemoveReplica):
                 self._removal_counts[command.worker_id] = self.change_count
-        self.unsent_commands.append(command)
+        self._outbox.setdefault(self.index, []).append(command)
 
     def record_status(self, status: messages.GroupStatus) -> None:
-        self.status, self.expires_at = status, self._clock.now + SILENCE_TIMEOUT_S
+        # Adopting a large pool is one long event.
+        timeout_s = SILENCE_TIMEOUT_S if self.is_adopted else 2 * SILENCE_TIMEOUT_S
+        self.status, self.expires_at = status, self._clock.now + timeout_s
         self.prefill_token_count = status.prefill_token_count
         if not status.outage:
             self.serving_at = self._clock.now
@@ -87,12 +93,13 @@ class GroupTable(dict[int, GroupHandle]):
         self._settings = settings
         self._clock = clock
         self._effects = effects
+        self._outbox: Outbox = {}
 
     def start_missing_groups(self, epoch: int) -> None:
         record = self._record
         for index in record.list_groups():
             if index not in self:
-                self[index] = GroupHandle(index, record, self._clock)
+                self[index] = GroupHandle(index, record, self._clock, self._outbox)
                 self._effects.start_group(
                     messages.StartGroup(
                         index, epoch, record.placement, self._settings, self._vocab_size
@@ -102,22 +109,23 @@ class GroupTable(dict[int, GroupHandle]):
     def stop_removed_groups(self) -> None:
         for index in self.keys() - self._record.list_groups():
             del self[index]
+            self._outbox.pop(index, None)
             self._effects.stop_group(index)
 
     def describe_outage(self) -> str | None:
         """Return why no group can take a new sequence."""
-        outages = [group.status.outage for group in self.values() if group.is_active]
-        return outages[0] if all(outages) else None
+        outages = (group.status.outage for group in self.values() if group.is_active)
+        first_outage = next(outages)
+        return first_outage if first_outage and all(outages) else None
 
     def broadcast_command(self, command: messages.GroupCommand) -> None:
         for group in self.values():
             group.send_command(command)
 
     def flush_commands(self) -> None:
-        for index, group in self.items():
-            if group.unsent_commands:
-                self._effects.send_to_group(index, messages.CommandBatch(group.unsent_commands))
-                group.unsent_commands = []
+        for index, commands in self._outbox.items():
+            self._effects.send_to_group(index, messages.CommandBatch(commands))
+        self._outbox.clear()
 
     def check_processes(self) -> None:
         for group in self.values():

@@ -5,6 +5,7 @@ on neither.
 """
 
 import logging
+from collections.abc import Iterable
 
 from splitserve.coordinator.blob_sources import list_blob_sources
 from splitserve.coordinator.clock import TAKEOVER_GRACE_S, Clock
@@ -89,7 +90,10 @@ class Membership:
                 self._admit_worker(spare, slot)
             worker.restarted_at = now
         worker.disconnection = None
-        self.reconcile_slots()
+        if worker.record.is_member:  # As every worker is after a takeover, so scan no others.
+            self._provision_workers([worker])
+        else:
+            self.reconcile_slots()
 
     def handle_disconnection(self, event: WorkerDisconnected) -> None:
         worker = self.workers[event.worker_id]
@@ -170,11 +174,11 @@ class Membership:
         for slot in self.record.list_slots():
             if slot not in holders and (candidate := self._find_candidate(slot)):
                 self._admit_worker(candidate, slot)
-        self._provision_workers()
+        self._provision_workers(self.workers.values())
 
-    def _provision_workers(self) -> None:
+    def _provision_workers(self, workers: Iterable[Worker]) -> None:
         kv_deadline = self._clock.now - DRAINED_KV_TIMEOUTS * self._eviction_timeout_s
-        for worker in self.workers.values():
+        for worker in workers:
             is_ready = worker.disconnection is None and worker.join_epoch <= self.epochs.committed
             has_role = worker.record.is_member or worker.is_available
             if not is_ready or worker.is_provisioning:

@@ -85,6 +85,7 @@ class SessionTable:
         self._positions: dict[int, int] = {}  # Committed.
         # Requests for sessions that are being loaded or deleted.
         self._held_requests: dict[str, list[Channel]] = {}
+        self._deferred_ids: list[str] = []  # New sessions that are held during a new outage.
 
     @property
     def loading_count(self) -> int:
@@ -106,6 +107,7 @@ class SessionTable:
         tag = self.channels.get_subscribed_tag(channel)
         self.channels.close_channel(channel)
         if tag in self._sessions_by_tag and not self._is_attached(self._sessions_by_tag[tag]):
+            self._admission.hold_capacity(self._sessions_by_tag[tag].sequence)
             self._stop_generating(self._sessions_by_tag[tag])
 
     def handle_load(self, session_id: str, stored: StoredSession | None) -> None:
@@ -154,6 +156,9 @@ class SessionTable:
                 if position == session.sequence.position and not is_finish_pending:
                     self._remove_session(session)
                     del self._positions[tag]
+        deferred_ids, self._deferred_ids = self._deferred_ids, []
+        for session_id in deferred_ids:
+            self._release_requests(session_id)
         if self._commits.is_unavailable:
             for channel, command in list(self.channels.requests.items()):
                 if not (isinstance(command, GetSession) and command.subscribe):
@@ -196,7 +201,11 @@ class SessionTable:
         if error := find_request_error(request, self._limits):
             self.channels.send_refusal(channel, "invalid_request", error)
         elif outage := self._admission.describe_outage():
-            self.channels.send_refusal(channel, "redundancy_exhausted", outage)
+            if self._admission.is_outage_new:
+                self._held_requests[request.session_id] = [channel]
+                self._deferred_ids.append(request.session_id)
+            else:
+                self.channels.send_refusal(channel, "redundancy_exhausted", outage)
         elif self._admission.is_queue_full(request.tenant):
             self.channels.send_refusal(channel, "capacity_exceeded", "the session queue is full")
         else:
