@@ -12,7 +12,7 @@ from splitserve.coordinator.group_handle import GroupFailedError
 from splitserve.rpc.worker_messages import Hello
 from splitserve.tokenlog.entries import EpochAdvanced
 from splitserve.worker.interface import CommandError
-from tests.simulation.engine import Process
+from tests.simulation.engine import Process, check_promise
 from tests.simulation.group import SimulatedGroup
 from tests.simulation.model import VOCAB_SIZE
 
@@ -76,8 +76,10 @@ class SimulatedCoordinator(Process):
             self._connections[worker_id] = None
             self.dispatch_event(events.WorkerDisconnected(worker_id, "connection reset"))
 
-    def receive_group_message(self, group, message):
+    def receive_group_message(self, group, message, hops):
         if self.groups.get(group.index) is group:
+            is_late = any(self.is_fenced(*hop) for hop in hops)
+            check_promise(not is_late, "P4: a token followed the epoch that fences its worker")
             self.dispatch_event(events.GroupMessage(group.index, message))
 
     def _open_connections(self):

@@ -1,11 +1,19 @@
 """Runs the production core of a group's process."""
 
+import math
 from dataclasses import dataclass
 
 from splitserve.coordinator.clock import TICK_INTERVAL_S
 from splitserve.coordinator.group_core import GroupCore
+from splitserve.coordinator.group_messages import (
+    GroupOutput,
+    RemoveReplica,
+    UpdateReplica,
+    WorkerDefect,
+)
 from splitserve.rpc.frame import Envelope
-from tests.simulation.engine import Process
+from splitserve.rpc.worker_messages import Step, StepResult
+from tests.simulation.engine import Process, check_promise
 from tests.simulation.worker import alter_message
 
 
@@ -38,10 +46,19 @@ class SimulatedGroup(Process):
         self._world = parent.world
         self._attachments = {}
         self._connections = {}
+        # These three are tracked apart from the core's state, to judge the core's fencing.
+        self._join_epochs = {}
+        self._routes = {}  # By step id.
+        self._unreported_hops = set()  # The worker ids and step epochs behind the next output.
         self.call_repeatedly(TICK_INTERVAL_S, lambda: self.core.handle_tick(self.engine.now))
         self.call_repeatedly(0.1, self._open_connections)
 
     def receive_commands(self, batch):
+        for command in batch.commands:
+            if isinstance(command, UpdateReplica):
+                self._join_epochs[command.worker_id] = command.join_epoch
+            elif isinstance(command, RemoveReplica) and command.is_fenced:
+                self._join_epochs.pop(command.worker_id, None)
         self.core.handle_commands(batch, self.engine.now)
 
     def handle_reset(self, connection):
@@ -52,13 +69,27 @@ class SimulatedGroup(Process):
 
     def receive_worker_message(self, connection, message, origin):
         worker_id = connection.worker.worker_id
+        hops = {(worker_id, origin.epoch)}
+        if isinstance(message, StepResult):
+            hops |= {(hop, message.epoch) for hop in self._routes.get(message.step_id, ())}
         # Stricter than TCP: a fenced worker's messages arrive even after its connection closed.
-        if self._parent.is_fenced(worker_id, origin.epoch):
+        if is_fenced := any(self._is_fenced(*hop) for hop in hops):
             message = alter_message(message)
         elif self._connections.get(worker_id) is not connection:
             return
         envelope = Envelope(origin.epoch, origin.incarnation, 0, message)
+        output = self.core._output
+        token_count = len(output.token_ids)
         self.core.handle_worker_message(worker_id, envelope, self.engine.now)
+        if len(output.token_ids) > token_count:
+            check_promise(not is_fenced, "P4: a token came through a fenced worker")
+            if output is self.core._output:
+                self._unreported_hops |= hops
+
+    def _is_fenced(self, worker_id, epoch):
+        """A fence starts when the group is told, or when its epoch goes to the log if earlier."""
+        is_told = epoch < self._join_epochs.get(worker_id, math.inf)
+        return is_told or self._parent.is_fenced(worker_id, epoch)
 
     def _open_connections(self):
         for worker_id, attachment in self._attachments.items():
@@ -87,11 +118,18 @@ class SimulatedGroup(Process):
 
     def send_to_worker(self, worker_id, message):
         assert worker_id in self._attachments
+        if isinstance(message, Step):
+            self._routes[message.step_id] = message.route
         if connection := self._connections.get(worker_id):
             self._world.network.send_message(
                 self, connection.worker, connection.deliver_message, message
             )
 
     def send_to_coordinator(self, message):
-        parent = self._parent
-        self._world.network.send_reliably(self, parent, parent.receive_group_message, self, message)
+        parent, hops = self._parent, ()
+        if isinstance(message, WorkerDefect):
+            self._join_epochs.pop(message.worker_id, None)
+        elif isinstance(message, GroupOutput):
+            hops, self._unreported_hops = self._unreported_hops, set()
+        arguments = parent.receive_group_message, self, message, hops
+        self._world.network.send_reliably(self, parent, *arguments)

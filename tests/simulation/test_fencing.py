@@ -1,0 +1,55 @@
+"""P4 at its hardest: a worker is fenced while steps cross it.
+
+Other faults first reset or silence the worker's connection, which leaves no step in flight.
+"""
+
+import pytest
+
+from splitserve.coordinator.epochs import Epochs
+from splitserve.coordinator.interface import Tick
+from splitserve.coordinator.replication import Replication
+from splitserve.coordinator.scheduler import Scheduler
+from tests.simulation.engine import ViolationError
+from tests.simulation.world import World
+
+SEED_COUNT = 8
+
+
+def evict_busy_workers(seed):
+    world = World(seed, Replication.STREAM, copy_counts=(2, 3), group_counts=(1, 2))
+    world.start_clients()
+    membership = world.leader.core.membership
+    for _ in range(10):
+        world.engine.run_for(world.rng.uniform(0.1, 0.4))
+        worker = world.rng.choice([w for w in membership.workers.values() if w.member_slot])
+        membership._evict_worker(worker, worker.member_slot, "the test chose it")
+        world.leader.dispatch_event(Tick())
+    world.check_recovery()
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_no_token_comes_through_a_fenced_worker(seed):
+    evict_busy_workers(seed)
+
+
+def remove_route_fencing(monkeypatch):
+    def abandon_worker_and_keep_steps(self, worker_id):
+        steps, self.steps = self.steps, {}
+        abandon_worker(self, worker_id)
+        self.steps = steps
+
+    abandon_worker = Scheduler.abandon_worker
+    monkeypatch.setattr(Scheduler, "abandon_worker", abandon_worker_and_keep_steps)
+
+
+def remove_epoch_ordering(monkeypatch):
+    propose_epoch = Epochs.propose_epoch
+    monkeypatch.setattr(Epochs, "propose_epoch", lambda self, group=None: propose_epoch(self))
+
+
+@pytest.mark.parametrize("remove_safeguard", [remove_route_fencing, remove_epoch_ordering])
+def test_simulation_fails_without_a_safeguard(monkeypatch, remove_safeguard):
+    remove_safeguard(monkeypatch)
+    with pytest.raises(ViolationError, match="P4: "):
+        for seed in range(SEED_COUNT):
+            evict_busy_workers(seed)
