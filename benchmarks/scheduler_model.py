@@ -25,6 +25,7 @@ from splitserve.rpc.session_messages import OpenSession, SessionRequest, Session
 from splitserve.tensor.device import KvLayout
 from splitserve.tensor.sampling import SamplingParams
 from splitserve.worker.interface import RunResult
+from tests.simulation import world as simulation
 from tests.simulation.coordinator import SimulatedCoordinator
 from tests.simulation.engine import Engine, Network, Process
 from tests.simulation.log import SimulatedLog
@@ -99,18 +100,26 @@ class TimedWorker(SimulatedWorker):
 
 
 class Users(Process):
-    def __init__(self, world):
-        super().__init__(world.engine, "gateway")
+    """The sessions of one gateway."""
+
+    def __init__(self, world, gateway_id=0):
+        super().__init__(world.engine, f"gateway-{gateway_id}")
         self.gaps = []  # End time and length.
         self.first_token_delays = []
         self._world = world
         self._channels = itertools.count()
+        self._gateway_id = gateway_id
+        self._commands = {}  # These two are by channel.
         self._token_times = {}
         for _ in range(SESSION_COUNT):
             self.call_later(world.rng.uniform(0.5, 2.5), self._open_session, world.rng.random())
 
     def check_logged(self, message):
         pass
+
+    def repeat_commands(self):
+        for command in self._commands.values():
+            self._send_command(command)
 
     def receive_message(self, message):
         now = self.engine.now
@@ -120,6 +129,7 @@ class Users(Process):
                 samples.append((now, now - self._token_times[update.channel]))
                 self._token_times[update.channel] = now
             if update.finish_reason:
+                del self._commands[update.channel]
                 self._open_session(1)
 
     def _open_session(self, remaining_fraction):
@@ -127,27 +137,34 @@ class Users(Process):
         prompt = array("i", rng.choices(range(16), k=round(30 * rng.lognormvariate(0, 0.5)) + 1))
         max_tokens = round(450 * rng.lognormvariate(0, 0.4) * remaining_fraction) + 1
         sampling = SamplingParams(temperature=rng.choice([0, 0.7, 1]))
-        request = SessionRequest(str(channel), "", prompt.tobytes(), sampling, max_tokens, (), b"")
+        session_id = f"{self.name}.{channel}"
+        request = SessionRequest(session_id, "", prompt.tobytes(), sampling, max_tokens, (), b"")
         self._token_times[channel] = self.engine.now
-        self._world.leader.dispatch_event(GatewayMessage(0, OpenSession(channel, request)))
+        self._commands[channel] = OpenSession(channel, request)
+        self._send_command(self._commands[channel])
+
+    def _send_command(self, command):
+        self._world.leader.dispatch_event(GatewayMessage(self._gateway_id, command))
 
 
-class World:
-    def __init__(self, seed, overhead_s, settings):
+class World(simulation.World):
+    def __init__(self, seed, overhead_s, settings, group_count=1):
         self.rng, self.engine, self.settings = random.Random(seed), Engine(), settings
         self.network = CappedNetwork(self.engine, self.rng, overhead_s)
         layer_ranges = tuple(itertools.pairwise([0, *itertools.accumulate(LAYER_COUNTS)]))
-        self.placement = Placement(Topology(6, 2, 1, 8192), layer_ranges, (1,) * 6, BLOCK_COUNT)
-        self.workers = [TimedWorker(self, worker_id) for worker_id in range(12)]
+        topology = Topology(6, 2, group_count, 8192)
+        self.placement = Placement(topology, layer_ranges, (1,) * 6, BLOCK_COUNT)
+        self.workers = [TimedWorker(self, worker_id) for worker_id in range(topology.slot_count)]
         record = create_cluster_record("", self.placement, {w.name: "" for w in self.workers})
         self.log = SimulatedLog(self.engine, self.rng, encode_cluster_record(record))
         self.device_connections = {}
         self.leader = SimulatedCoordinator(self)
-        self.clients = [Users(self)]
+        self.clients = []
 
 
 def run_model(seed, overhead_s, fault, settings):
     world = World(seed, overhead_s, settings)
+    world.clients = [Users(world)]
     fault_at = WARM_UP_S + HEALTHY_S
     world.engine.run_for(fault_at)
     worker = world.workers[seed % 12]

@@ -55,7 +55,7 @@ class World:
     def kill_worker(self, worker_id, downtime_s):
         def restart_worker():
             if not self.workers[worker_id].is_alive:
-                self.workers[worker_id] = SimulatedWorker(self, worker_id)
+                self.workers[worker_id] = type(worker)(self, worker_id)
 
         worker = self.workers[worker_id]
         worker.is_alive = False

@@ -1,0 +1,181 @@
+"""Counts each role's work per token at any number of groups, in virtual time.
+
+The coordinator, group and worker cores and the log's writer are the production ones, under the load
+of `scheduler_model`. CPU times include encoding, but no sockets, TLS or kernels. They do not
+advance the virtual clock, so a role can use more than one core.
+
+    python -m benchmarks.scaling_model 1 10 100
+"""
+
+import gc
+import logging
+import time
+from collections import Counter
+
+import msgspec
+import typer
+
+from benchmarks.scheduler_model import FRAME_OVERHEAD_BYTES, Users, World
+from splitserve.coordinator.core import CoordinatorCore
+from splitserve.coordinator.gateway_server import GatewayServer
+from splitserve.coordinator.group_core import GroupCore
+from splitserve.coordinator.server import ANNOUNCEMENT_INTERVAL_S
+from splitserve.coordinator.settings import Settings
+from splitserve.rpc.session_messages import Announcement
+from splitserve.tokenlog import log as token_log
+from splitserve.tokenlog.catalog import Catalog
+from splitserve.tokenlog.entries import EpochAdvanced
+from splitserve.tokenlog.keys import KeySpace
+from splitserve.tokenlog.records import LeaderRecord
+from splitserve.tokenlog.writer import CHECKPOINT_INTERVAL_S, LogWriter
+from splitserve.worker.core import WorkerCore
+from tests.simulation.coordinator import SimulatedCoordinator
+from tests.simulation.log import SimulatedLog
+
+OVERHEAD_S = 0.0017  # Per message, as between separate machines.
+WARM_UP_S = 3
+TAKEOVER_S = 0.8
+
+cpu_times = Counter()  # By role.
+message_counts, byte_counts = Counter(), Counter()  # By sender, receiver and type.
+links = set()
+
+
+def charge_calls(role, owner, *names):
+    def wrap_method(method):
+        def call_method(*arguments, **options):
+            start_s = time.thread_time()
+            result = method(*arguments, **options)
+            cpu_times[role] += time.thread_time() - start_s
+            return result
+
+        return call_method
+
+    for name in names or [name for name in vars(owner) if name.startswith("handle_")]:
+        setattr(owner, name, wrap_method(getattr(owner, name)))
+
+
+def count_messages(send):
+    def get_role(process):
+        return "group" if hasattr(process, "index") else process.name.partition("-")[0]
+
+    def send_and_count(sender, receiver, callback, *arguments):
+        for message in (item for item in arguments if isinstance(item, msgspec.Struct)):
+            key = f"{get_role(sender)} to {get_role(receiver)}, {type(message).__name__}"
+            message_counts[key] += 1
+            byte_counts[key] += len(msgspec.msgpack.encode(message)) + FRAME_OVERHEAD_BYTES
+        links.update([(get_role(sender), sender, receiver), (get_role(receiver), receiver, sender)])
+        send(sender, receiver, callback, *arguments)
+
+    return send_and_count
+
+
+class CountingLog(SimulatedLog):
+    """Builds the real transactions. Unlike etcd, it commits any backlog at once."""
+
+    def __init__(self, world):
+        vars(self).update(vars(world.log))
+        self._writer = LogWriter(KeySpace("default"), LeaderRecord("", "", 0, 0, 0), Catalog(3600))
+        self._interval_s = token_log.MIN_COMMIT_INTERVAL_S
+
+    def draw_delay(self):
+        return self._interval_s
+
+    def commit_entries(self, term, entries):
+        if term == self.term:
+            self.write_entries([entry for entry in entries if not isinstance(entry, EpochAdvanced)])
+        return super().commit_entries(term, entries)
+
+    def write_entries(self, entries):
+        self._writer.enqueue_entries(entries)
+        token_count, has_backlog = 0, True
+        while has_backlog:
+            batch = self._writer.create_batch()
+            self._writer.fill_batch(batch, self._engine.now, lambda tag: True)
+            self._writer.complete_batch(batch)
+            message_counts["coordinator to log, transaction"] += 1
+            message_counts["coordinator to log, operation"] += len(batch.operations) + 1
+            byte_counts["coordinator to log, operation"] += batch.byte_count
+            token_count += len(batch.tokens.tags)
+            has_backlog = batch.has_backlog or batch.has_maintenance
+        self._interval_s = token_log.get_commit_interval(token_count)
+
+
+class GatewayConnection:
+    def __init__(self, world, gateway):
+        self._send, self._nodes = world.network.send_reliably, (world.leader, gateway)
+
+    def send_message(self, message):
+        self._send(*self._nodes, lambda message: None, message)
+
+
+def start_announcements(world):
+    def build_announcement():
+        return Announcement("coordinator", 1, "log", "", 8192, world.leader.core.get_status())
+
+    server = GatewayServer(None, build_announcement, None)
+    for gateway in world.clients:
+        server.handle_open(GatewayConnection(world, gateway))
+    world.leader.call_repeatedly(ANNOUNCEMENT_INTERVAL_S, server.send_announcement)
+
+
+def measure_load(world):
+    for collection in (cpu_times, message_counts, byte_counts, *(u.gaps for u in world.clients)):
+        collection.clear()
+    duration_s = CHECKPOINT_INTERVAL_S
+    world.engine.run_for(duration_s)
+    gaps_s = [gap_s for users in world.clients for _, gap_s in users.gaps]
+    token_count = len(gaps_s)
+    print(f"  {token_count / duration_s:,.0f} tokens/s, longest gap {1000 * max(gaps_s):.0f} ms")
+    for role, cpu_s in sorted(cpu_times.items()):
+        print(f"  {role}: {cpu_s / duration_s:.3f} cores, {1e6 * cpu_s / token_count:.1f} µs/token")
+    for key, count in sorted(message_counts.items()):
+        print(
+            f"  {key}: {count / duration_s:,.0f}/s, {1000 * count / token_count:.1f} per "
+            f"1,000 tokens, {byte_counts[key] / token_count:.1f} bytes/token"
+        )
+    peer_counts = Counter((role, process) for role, process, _ in links)
+    maxima = {role: count for (role, _), count in reversed(peer_counts.most_common())}
+    print("  most peers:", ", ".join(f"{role} {count}" for role, count in sorted(maxima.items())))
+    print(f"  cluster record: {len(world.log.cluster_state):,} bytes per epoch")
+
+
+def measure_takeover(world):
+    world.leader.kill()
+    world.engine.run_for(0.1)
+    cpu_times.clear()
+    world.leader = SimulatedCoordinator(world)
+    for users in world.clients:
+        users.repeat_commands()
+    world.engine.run_for(TAKEOVER_S)
+    running_count = len(world.leader.core.admission.running)
+    print(
+        f"  takeover: {cpu_times['main core']:.2f} s of the main core for {running_count} sessions"
+    )
+
+
+def run_model(group_counts: list[int]):
+    logging.disable()
+    gc.disable()  # A collection would scan every simulated node, and be charged to one.
+    charge_calls("main core", CoordinatorCore)
+    charge_calls("main announcements", GatewayServer, "send_announcement")
+    charge_calls("main log writer", CountingLog, "write_entries")
+    charge_calls("groups", GroupCore)
+    charge_calls("workers", WorkerCore)
+    for group_count in group_counts:
+        print(f"{group_count} groups", flush=True)
+        links.clear()
+        world = World(1, OVERHEAD_S, Settings(), group_count)
+        world.log = CountingLog(world)
+        world.network.send_message = count_messages(world.network.send_message)
+        world.network.send_reliably = count_messages(world.network.send_reliably)
+        world.wait_until_healthy()
+        world.clients = [Users(world, gateway_id) for gateway_id in range(group_count)]
+        start_announcements(world)
+        world.engine.run_for(WARM_UP_S)
+        measure_load(world)
+        measure_takeover(world)
+
+
+if __name__ == "__main__":
+    typer.run(run_model)
