@@ -61,7 +61,7 @@ def run_gateway(
 
 def _read_keys(path: Path) -> list[str]:
     try:
-        lines = [line.strip() for line in path.read_text(errors="replace").splitlines()]
+        lines = [line.strip() for line in path.read_text("utf-8-sig", "replace").splitlines()]
     except OSError as error:
         raise UserError(f"cannot read --api-key-file {path}: {error.strerror}") from None
     keys = [line for line in lines if line and not line.startswith("#")]

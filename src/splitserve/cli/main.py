@@ -1,50 +1,72 @@
 """The table of commands."""
 
+import importlib
 import sys
+from collections.abc import Iterator, Mapping
+from typing import Any, cast
 
 import typer
+from typer.core import TyperGroup
 
-from splitserve.cli import (
-    bench,
-    chat,
-    cluster,
-    coordinator,
-    credentials,
-    demo,
-    gateway,
-    groups,
-    log,
-    plan,
-    reference,
-    status,
-    worker,
-    workers,
-)
 from splitserve.cli.cluster_defaults import enable_cluster_file
 from splitserve.cli.options import configure_logging
 from splitserve.errors import UserError
 
+# The function or the `Typer` of each command, in the module of the command's name.
+_COMMANDS = {
+    "worker": "run_worker",
+    "coordinator": "run_coordinator",
+    "gateway": "run_gateway",
+    "log": "run_log",
+    "plan": "show_plan",
+    "status": "show_status",
+    "chat": "run_chat",
+    "reference": "run_reference",
+    "bench": "run_bench",
+    "demo": "run_demo",
+    "cluster": "app",
+    "workers": "app",
+    "groups": "app",
+    "credentials": "app",
+}
+
+
+class _LazyCommands(Mapping[str, Any]):
+    """Imports a command when it is looked up, so that a process loads only the one that it runs."""
+
+    def __getitem__(self, name: str) -> Any:
+        attribute = _COMMANDS[name]
+        definition = getattr(importlib.import_module(f"splitserve.cli.{name}"), attribute)
+        parent = typer.Typer(rich_markup_mode=None)
+        if isinstance(definition, typer.Typer):
+            parent.add_typer(definition, name=name)
+        else:
+            parent.command(name)(definition)
+        enable_cluster_file(parent)
+        return typer.main.get_group(parent).commands[name]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(_COMMANDS)
+
+    def __len__(self) -> int:
+        return len(_COMMANDS)
+
+
+class _RootGroup(TyperGroup):
+    def __init__(self, **keywords: Any) -> None:
+        super().__init__(**keywords)
+        self.commands = cast(Any, _LazyCommands())
+
+
 app = typer.Typer(
+    cls=_RootGroup,
     help="Fault-tolerant split inference.",
     no_args_is_help=True,
     add_completion=False,
+    context_settings={"max_content_width": 100},
     pretty_exceptions_enable=False,
+    rich_markup_mode=None,  # Plain text starts faster, and keeps an error on one line of a log.
 )
-app.command("worker")(worker.run_worker)
-app.command("coordinator")(coordinator.run_coordinator)
-app.command("gateway")(gateway.run_gateway)
-app.command("log")(log.run_log)
-app.command("plan")(plan.show_plan)
-app.command("status")(status.show_status)
-app.command("chat")(chat.run_chat)
-app.command("reference")(reference.run_reference)
-app.command("bench")(bench.run_bench)
-app.command("demo")(demo.run_demo)
-app.add_typer(cluster.app, name="cluster")
-app.add_typer(workers.app, name="workers")
-app.add_typer(groups.app, name="groups")
-app.add_typer(credentials.app, name="credentials")
-enable_cluster_file(app)
 app.callback()(configure_logging)
 
 

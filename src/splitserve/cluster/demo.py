@@ -30,6 +30,7 @@ _PROMPTS = (
 )
 _TOKEN_COUNT = 80
 _KILL_POSITION = 30
+_MIN_CORES_FOR_SIX_SHARDS = 4  # Each worker takes about a CPU second to start.
 _READ_TIMEOUT_S = 30
 _POLL_INTERVAL_S = 0.05
 
@@ -50,9 +51,12 @@ def demonstrate_failover(model: str | None) -> bool:
         Session({"prompt": prompt, "seed": seed, **parameters})
         for seed, prompt in enumerate(_PROMPTS)
     ]
+    arguments = ["--model", model] if model else []
+    if count_cores() < _MIN_CORES_FOR_SIX_SHARDS:
+        arguments += ["--shards", "3"]
     with (
         tempfile.TemporaryDirectory(prefix="splitserve-") as directory,
-        start_cluster(Path(directory), *(["--model", model] if model else [])) as cluster,
+        start_cluster(Path(directory), *arguments) as cluster,
     ):
         console.print(f"\nStreaming {len(sessions)} sessions from {cluster['model']}.")
         if model is None:
