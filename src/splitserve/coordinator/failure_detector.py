@@ -5,6 +5,7 @@ that does not answer, on a device that takes too long, or between two workers.
 """
 
 import itertools
+import math
 import statistics
 from dataclasses import dataclass
 
@@ -39,8 +40,8 @@ Link = tuple[int, int]  # Sender and receiver.
 class _TrackedStep:
     route: Route
     row_count: int
-    issued_at: float
-    forwarded_at: float  # When it left for `route[hop]`.
+    issued_at: float = math.inf  # A chained step has no deadline until its inputs are known.
+    forwarded_at: float = math.inf  # When it left for `route[hop]`.
     hop: int = 0  # The first worker that is not known to have finished it.
 
 
@@ -72,7 +73,11 @@ class FailureDetector:
         self.links = {link: state for link, state in self.links.items() if worker_id not in link}
 
     def track_step(self, step_id: int, route: Route, row_count: int) -> None:
-        self._steps[step_id] = _TrackedStep(route, row_count, self._clock.now, self._clock.now)
+        self._steps[step_id] = _TrackedStep(route, row_count)
+
+    def start_step(self, step_id: int) -> None:
+        step = self._steps[step_id]
+        step.issued_at = step.forwarded_at = self._clock.now
 
     def untrack_step(self, step_id: int, *, has_result: bool) -> None:
         step = self._steps.pop(step_id)
@@ -211,7 +216,10 @@ class FailureDetector:
                 step.hop, step.forwarded_at = hop + 1, now - ages_s[step_id]
             elif step_id in report.pending_steps:
                 step.hop = max(step.hop, hop)
-            elif hop == min(step.hop, len(step.route) - 1) and step.forwarded_at < lost_before:
+            elif (
+                hop == min(step.hop, len(step.route) - 1)
+                and max(step.issued_at, step.forwarded_at) < lost_before
+            ):
                 lost_step_ids.append(step_id)
                 if 0 < step.hop < len(step.route):
                     self._suspect_link((step.route[hop - 1], worker_id))

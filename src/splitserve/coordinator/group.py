@@ -23,6 +23,7 @@ from splitserve.coordinator.replication import Replication
 from splitserve.coordinator.scheduler import Scheduler
 from splitserve.coordinator.sequence import Block, Output, Sequence
 from splitserve.coordinator.settings import Settings
+from splitserve.coordinator.step_builder import StepBuilder
 from splitserve.coordinator.verifier import Outcome, compare_output
 from splitserve.rpc.worker_messages import (
     BlockCopy,
@@ -64,6 +65,7 @@ class ReplicaGroup:
         self.replicas = ReplicaSet(placement.topology, inventory, self.detector)
         self._depth = PipelineDepth(clock, placement.topology.shard_count, settings.pipeline_depth)
         router = self.replicas.build_router()
+        is_verified = settings.replication == Replication.VERIFY
         self.scheduler = Scheduler(
             clock,
             inventory,
@@ -71,6 +73,7 @@ class ReplicaGroup:
             router,
             settings.replication,
             self._depth,
+            StepBuilder(epoch, placement.block_size, is_verified=is_verified),
             self.counters,
         )
         self._survey: BlockSurvey | None = BlockSurvey(inventory)
@@ -143,12 +146,16 @@ class ReplicaGroup:
 
     # Events
 
-    def handle_result(self, worker_id: int, result: StepResult) -> list[tuple[Sequence, Outcome]]:
-        """Append the agreed tokens. The caller removes finished and disputed sequences."""
-        if not self._is_outstanding(worker_id, result):
-            return []
-        outputs = self.scheduler.complete_step(result)
-        return [(sequence, self._apply_output(sequence, output)) for sequence, output in outputs]
+    def handle_result(
+        self, worker_id: int, result: StepResult
+    ) -> Iterator[tuple[Sequence, Outcome]]:
+        """Append the agreed tokens. The caller removes finished and disputed sequences.
+
+        It does so after each token, because a step can have several for one mirrored sequence.
+        """
+        if self._is_outstanding(worker_id, result):
+            for sequence, output in self.scheduler.complete_step(result):
+                yield sequence, self._apply_output(sequence, output)
 
     def handle_rejection(self, worker_id: int, rejection: StepRejected) -> None:
         if self._is_outstanding(worker_id, rejection):
@@ -196,8 +203,8 @@ class ReplicaGroup:
         if self._reroute_at is not None and self._clock.now >= self._reroute_at:
             self._reroute_at = None
             self.scheduler.reroute_sequences()
-        for step in self.scheduler.issue_steps(epoch):
-            self._effects.send_to_worker(step.route[0], step)
+        for worker_id, step in self.scheduler.issue_steps(epoch):
+            self._effects.send_to_worker(worker_id, step)
 
     def _is_outstanding(self, worker_id: int, reply: StepResult | StepRejected) -> bool:
         """Fencing a worker abandons every step that crosses it, so no such reply passes."""

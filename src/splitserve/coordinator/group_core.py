@@ -129,7 +129,7 @@ class GroupCore:
 
     def _handle_result(self, worker_id: int, result: StepResult) -> None:
         if result.logprobs and (step := self.group.scheduler.steps.get(result.step_id)):
-            validate_logprobs(result.logprobs, step.logprob_sizes.values(), self._limits)
+            validate_logprobs(result.logprobs, step.list_logprob_sizes(), self._limits)
         output = self._output
         for sequence, outcome in self.group.handle_result(worker_id, result):
             if outcome is Outcome.AGREED:

@@ -5,10 +5,8 @@ route. Prefill, decode, failover and the rebuild of a lost shard all follow from
 """
 
 import itertools
-from array import array
 from collections import Counter
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
 
 from splitserve.coordinator.clock import Clock
 from splitserve.coordinator.failure_detector import FailureDetector
@@ -26,20 +24,11 @@ from splitserve.coordinator.pipeline import (
 from splitserve.coordinator.pipeline_depth import PipelineDepth
 from splitserve.coordinator.replication import Replication
 from splitserve.coordinator.router import Router
-from splitserve.coordinator.sampling_encoder import encode_sampling_delta
 from splitserve.coordinator.sequence import Output, Sequence
-from splitserve.coordinator.validation import InvalidMessageError
-from splitserve.rpc.worker_messages import SEGMENT, Step, StepResult, pack_records
+from splitserve.coordinator.step_builder import IssuedStep, StepBuilder
+from splitserve.rpc.worker_messages import ChainedStep, Step, StepResult
 
 ROUTE_REVIEW_INTERVAL_S = 0.25
-
-
-@dataclass(slots=True)
-class IssuedStep:
-    message: Step
-    pipeline: Pipeline
-    chunks: list[Chunk]
-    logprob_sizes: dict[int, int]  # By output index, for the outputs that have log probabilities.
 
 
 class Scheduler:
@@ -51,21 +40,22 @@ class Scheduler:
         router: Router,
         replication: Replication,
         depth: PipelineDepth,
+        builder: StepBuilder,
         counters: Counter[str],
     ) -> None:
         self.router = router
         # By sequence and lane. The sequence that is longest without a token comes first.
         self.cursors: dict[Sequence, dict[int, Cursor]] = {}
-        self.steps: dict[int, IssuedStep] = {}
+        self.steps: dict[int, IssuedStep] = {}  # Those whose replies are accepted.
         self._clock = clock
         self._inventory = inventory
         self._detector = detector
         self._replication = replication
         self._depth = depth
+        self._builder = builder
         self._counters = counters
         self._pipelines: dict[Route, Pipeline] = {}
         self._lane_sizes = [0] * len(router.lane_routes)
-        self._step_ids = itertools.count(1)
         self._has_load_changed = False
 
     def list_cursors(self) -> list[Cursor]:
@@ -110,47 +100,55 @@ class Scheduler:
 
     def uses_worker(self, worker_id: int) -> bool:
         return any(
-            worker_id in route and (pipeline.cursor_count or pipeline.step_count)
+            worker_id in route and (pipeline.cursor_count or pipeline.steps)
             for route, pipeline in self._pipelines.items()
         )
 
-    def issue_steps(self, epoch: int) -> list[Step]:
+    def issue_steps(self, epoch: int) -> Iterator[tuple[int, Step | ChainedStep]]:
+        """Yield each new step with the worker that receives it."""
         if self._depth.adjust_if_due() or self._has_load_changed:
             self._share_pipeline_depth()
-        steps = []
-        for pipeline in self._pipelines.values():
+        is_decoding = any(pipeline.decode_count for pipeline in self._pipelines.values())
+        token_budget = TOKEN_BUDGET if is_decoding else IDLE_TOKEN_BUDGET
+        for route, pipeline in self._pipelines.items():
+            if isinstance(step := pipeline.chained_step, Step):
+                pipeline.chained_step = None
+                yield route[0], self._start_step(pipeline, step)
             while pipeline.can_issue_step():
-                is_decoding = any(other.decode_count for other in self._pipelines.values())
-                chunks = pipeline.take_batch(TOKEN_BUDGET if is_decoding else IDLE_TOKEN_BUDGET)
-                steps.append(self._issue_step(pipeline, chunks, epoch))
-        return steps
+                step = self._add_step(pipeline, pipeline.take_batch(token_budget), epoch)
+                yield route[0], self._start_step(pipeline, step)
+            if chained := self._chain_step(pipeline, token_budget, epoch):
+                yield route[0], chained
 
     def complete_step(self, result: StepResult) -> Iterator[tuple[Sequence, Output]]:
         """Yield the outputs that are still awaited when they are reached: a twin may be first."""
-        chunks = [chunk for chunk in self.steps[result.step_id].chunks if chunk.is_sampled]
-        token_ids, trace = array("i", result.outputs), array("Q", result.trace or b"")
-        if len(token_ids) != len(chunks):
-            raise InvalidMessageError(f"{len(token_ids)} outputs, expected {len(chunks)}")
-        logprobs = _split_logprobs(result.logprobs or b"", self.steps[result.step_id].logprob_sizes)
-        step = self._retire_step(result.step_id, has_result=True).message
-        self._inventory.apply_step(step.route, step.segments)
-        for index, (cursor, _, end, _) in enumerate(chunks):
+        step = self.steps[result.step_id]
+        outputs = step.decode_outputs(result)
+        del self.steps[result.step_id]
+        self._retire_step(step.pipeline, result.step_id, has_result=True)
+        if chained := step.pipeline.find_chained_step(result.step_id):
+            step.pipeline.chained_step = chained.fill_inputs(result.outputs)
+        self._inventory.apply_step(step.message.route, step.message.segments)
+        for (cursor, _, end, _, _), output in outputs:
             if cursor.sequence in self.cursors and end == len(cursor.sequence.tokens):
-                digests = tuple(trace[index :: len(chunks)])
-                output = Output(token_ids[index], cursor.lane, step.route, digests)
-                if index in logprobs:
-                    output = output._replace(logprobs=logprobs[index])
                 yield cursor.sequence, output
 
     def abandon_steps(self, step_ids: Iterable[int]) -> None:
         """Ignore these steps' results. Their sequences wait for `reroute_sequences`."""
         for step_id in step_ids:
-            for chunk in self._retire_step(step_id, has_result=False).chunks:
-                self._detach_cursor(chunk.cursor)
+            pipeline = self.steps[step_id].pipeline
+            self._abandon_step(pipeline, step_id)
+            if chained := pipeline.find_chained_step(step_id):
+                pipeline.chained_step = None
+                self._abandon_step(pipeline, chained.step.step_id)
 
     def abandon_worker(self, worker_id: int) -> None:
         """Abandon the steps that cross a worker, and issue no more on those routes."""
         self.abandon_steps([i for i, step in self.steps.items() if worker_id in step.message.route])
+        for route, pipeline in self._pipelines.items():
+            if worker_id in route and isinstance(step := pipeline.chained_step, Step):
+                pipeline.chained_step = None
+                self._abandon_step(pipeline, step.step_id)
         for cursor in self.list_cursors():
             if cursor.pipeline and worker_id in cursor.pipeline.route:
                 self._detach_cursor(cursor)
@@ -215,7 +213,7 @@ class Scheduler:
         self._pipelines = {
             route: pipeline
             for route, pipeline in self._pipelines.items()
-            if pipeline.cursor_count or pipeline.step_count
+            if pipeline.cursor_count or pipeline.steps
         }
         loads: Counter[int] = Counter()
         for route, pipeline in self._pipelines.items():
@@ -224,54 +222,45 @@ class Scheduler:
             share = pipeline.cursor_count / max(1, *map(loads.__getitem__, route))
             pipeline.max_step_count = max(round(self._depth.value * share), 1)
 
-    def _issue_step(self, pipeline: Pipeline, chunks: list[Chunk], epoch: int) -> Step:
-        block_size = self._inventory.block_size
-        headers, segments, sampling, inputs = [], [], [], array("i")
-        logprob_sizes = {}
-        for cursor, position, end, is_sampled in chunks:
-            sequence = cursor.sequence
-            inputs += sequence.tokens[position:end]
-            if is_sampled:
-                is_long = sequence.has_long_sampling
-                sampling.append(encode_sampling_delta(cursor) if is_long else sequence.sampling)
-                if sequence.logprob_bytes:
-                    logprob_sizes[len(sampling) - 1] = sequence.logprob_bytes
-            while position < end:
-                depth, offset = divmod(position, block_size)
-                header = sequence.blocks[depth].header
-                if offset == 0:
-                    headers.append(header)
-                row_count = min(end - position, block_size - offset)
-                has_output = is_sampled and position + row_count == end
-                segments.append((header.block, header.generation, position, row_count, has_output))
-                position += row_count
-        step_id = next(self._step_ids)
-        trace = b"" if self._replication == Replication.VERIFY else None
-        route, packed = pipeline.route, pack_records(segments, SEGMENT)
-        message = Step(step_id, epoch, route, headers, packed, sampling, inputs.tobytes(), trace)
-        self.steps[step_id] = IssuedStep(message, pipeline, chunks, logprob_sizes)
-        pipeline.step_count += 1
-        self._detector.track_step(step_id, pipeline.route, len(inputs))
-        self._depth.record_step(len(inputs), len(sampling))
-        self._counters["steps"] += 1
-        self._counters["scheduled_tokens"] += len(inputs)
-        return message
+    def _chain_step(self, pipeline: Pipeline, token_budget: int, epoch: int) -> ChainedStep | None:
+        if not self._builder.is_chainable:
+            return None
+        chunks = pipeline.take_chained_batch(token_budget, self._inventory.block_size)
+        if not chunks:
+            return None
+        rows = itertools.accumulate((chunk.end - chunk.start for chunk in chunks), initial=0)
+        output_indices = {
+            row: chunk.output_index
+            for row, chunk in zip(rows, chunks, strict=False)
+            if chunk.output_index is not None
+        }
+        step = self._add_step(pipeline, chunks, epoch)
+        pipeline.chained_step = ChainedStep(step, next(iter(pipeline.steps)), output_indices)
+        return pipeline.chained_step
 
-    def _retire_step(self, step_id: int, *, has_result: bool) -> IssuedStep:
-        step = self.steps.pop(step_id)
-        step.pipeline.step_count -= 1
-        self._detector.untrack_step(step_id, has_result=has_result)
-        cursors = (chunk.cursor for chunk in step.chunks)
-        if not has_result or any(not c.pipeline and c.sequence in self.cursors for c in cursors):
-            self._counters["repeated_steps"] += 1  # Abandoned, or hedged on another route.
+    def _add_step(self, pipeline: Pipeline, chunks: list[Chunk], epoch: int) -> Step:
+        step = self._builder.build_step(pipeline.route, chunks, epoch)
+        row_count = sum(chunk.end - chunk.start for chunk in chunks)
+        pipeline.steps[step.step_id] = chunks
+        self._detector.track_step(step.step_id, pipeline.route, row_count)
+        self._depth.record_step(row_count, len(step.sampling))
+        self._counters["steps"] += 1
+        self._counters["scheduled_tokens"] += row_count
         return step
 
+    def _start_step(self, pipeline: Pipeline, step: Step) -> Step:
+        self.steps[step.step_id] = IssuedStep(step, pipeline, pipeline.steps[step.step_id])
+        self._detector.start_step(step.step_id)
+        return step
 
-def _split_logprobs(data: bytes, sizes: dict[int, int]) -> dict[int, bytes]:
-    logprobs, offset = {}, 0
-    for index, size in sizes.items():
-        logprobs[index] = data[offset : offset + size]
-        offset += size
-    if offset != len(data):
-        raise InvalidMessageError(f"logprobs has {len(data)} bytes, expected {offset}")
-    return logprobs
+    def _retire_step(self, pipeline: Pipeline, step_id: int, *, has_result: bool) -> list[Cursor]:
+        cursors = [chunk.cursor for chunk in pipeline.steps.pop(step_id)]
+        self._detector.untrack_step(step_id, has_result=has_result)
+        if not has_result or any(not c.pipeline and c.sequence in self.cursors for c in cursors):
+            self._counters["repeated_steps"] += 1  # Abandoned, or hedged on another route.
+        return cursors
+
+    def _abandon_step(self, pipeline: Pipeline, step_id: int) -> None:
+        self.steps.pop(step_id, None)
+        for cursor in self._retire_step(pipeline, step_id, has_result=False):
+            self._detach_cursor(cursor)

@@ -4,6 +4,7 @@ A request gets one reply or a `RemoteError`. The other messages are one-way and 
 """
 
 import time
+from array import array
 from collections.abc import Iterable
 
 import msgspec
@@ -216,6 +217,25 @@ class Step(Message):
     sampling: list[bytes | SamplingDelta]  # Encoded `SamplingParams` for each sampled segment.
     inputs: bytes
     trace: bytes | None = None
+    is_chainable: bool = False  # The last worker sends the token ids to the first one too.
+
+
+class ChainedStep(Message):
+    """A step whose inputs include the outputs of a source step, of the same route and epoch.
+
+    The first worker starts it when the last worker sends those outputs. This is only a hint: the
+    coordinator also sends the complete step, and the worker runs whichever is ready first.
+    """
+
+    step: Step
+    source_step_id: int
+    output_indices: dict[int, int]  # Of the source step, by row of `step`.
+
+    def fill_inputs(self, source_outputs: bytes) -> Step:
+        inputs, token_ids = array("i", self.step.inputs), array("i", source_outputs)
+        for row, output_index in self.output_indices.items():
+            inputs[row] = token_ids[output_index]
+        return msgspec.structs.replace(self.step, inputs=inputs.tobytes())
 
 
 class StepResult(Message, omit_defaults=True):
@@ -317,6 +337,8 @@ DeviceCommand = (
     | SetKvPool
     | RegisterGraph
 )
-ControlMessage = Configure | Step | CopyBlocks | DropBlocks | FetchBlocks | Scrub | Poll
+ControlMessage = (
+    Configure | Step | ChainedStep | CopyBlocks | DropBlocks | FetchBlocks | Scrub | Poll
+)
 WorkerEvent = StepResult | StepRejected | Report
 FromWorker = WorkerEvent | WorkerInfo | Done | Data | ReadBlob

@@ -3,6 +3,7 @@
 import math
 
 from splitserve.rpc.worker_messages import (
+    ChainedStep,
     Configure,
     ControlMessage,
     Hello,
@@ -10,6 +11,7 @@ from splitserve.rpc.worker_messages import (
     Report,
     Scrub,
     Step,
+    StepResult,
 )
 from splitserve.tensor.device import KvLayout
 from splitserve.worker.blocks import BlockTable
@@ -80,6 +82,8 @@ class WorkerCore:
         match message:
             case Step():
                 self._steps.add_step(message, None, now)
+            case ChainedStep():
+                self._steps.add_chained_step(message, now)
             case Poll():
                 self._answer_poll(message, now)
             case Configure():
@@ -97,6 +101,8 @@ class WorkerCore:
         match message:
             case Step():
                 self._steps.add_step(message, origin, now)
+            case StepResult():
+                self._steps.add_source_result(message, sender.worker_id, now)
             case Ping():
                 self._probed_by.add(sender.worker_id)
             case _ if self.replica:

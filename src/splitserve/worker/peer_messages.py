@@ -14,6 +14,7 @@ from splitserve.rpc.worker_messages import (
     ReadBlob,
     Record,
     Step,
+    StepResult,
 )
 
 KV_RANGE = np.dtype(
@@ -60,7 +61,7 @@ class Ping(Message):
     pass
 
 
-PeerMessage = Step | KvAppend | KvAck | KvRead | KvReadReply | Ping
+PeerMessage = Step | StepResult | KvAppend | KvAck | KvRead | KvReadReply | Ping
 ToWorker = (
     Hello | AttachScheduler | DeviceCommand | ControlMessage | PeerMessage | ReadBlob | Data | Done
 )

@@ -6,8 +6,9 @@ from typing import NamedTuple
 from msgspec.structs import replace
 from xxhash import xxh3_64_digest
 
-from splitserve.rpc.worker_messages import FinishedStep, Step, StepRejected, StepResult
+from splitserve.rpc.worker_messages import ChainedStep, FinishedStep, Step, StepRejected, StepResult
 from splitserve.tensor.device import Batch, DeviceError
+from splitserve.worker.chained_steps import ChainedSteps
 from splitserve.worker.interface import Effects, RunResult
 from splitserve.worker.membership import Membership, Origin
 from splitserve.worker.replica import KvReplica
@@ -39,6 +40,7 @@ class StepQueue:
         self.sampling_records = SamplingRecords()
         self._effects = effects
         self._membership = membership
+        self._chained = ChainedSteps()
         self._waiting: deque[_WaitingStep] = deque()
         self._submitted: deque[_SubmittedStep] = deque()
         self._is_head_dependent = False  # The first waiting step needs an idle device.
@@ -49,25 +51,20 @@ class StepQueue:
     def add_step(self, step: Step, origin: Origin | None, now: float) -> None:
         if not self._membership.is_step_allowed(step, origin):
             return
-        if len(self._waiting) >= MAX_WAITING_STEPS:
-            self._reject_step(step, f"the queue is full ({MAX_WAITING_STEPS} steps)")
-            return
-        is_last_hop = step.route[-1] == self._membership.configuration.worker_id
-        try:
-            records = (
-                self.sampling_records.resolve_records(step.sampling, now) if is_last_hop else []
-            )
-        except UnknownRecordError as error:
-            rejection = StepRejected(
-                step.step_id, step.epoch, str(error), b"", is_record_unknown=True
-            )
-            self._effects.send_to_coordinator(rejection)
-        except StepRejectedError as error:
-            self._reject_step(step, str(error))
-        else:
-            self._waiting.append(_WaitingStep(step, origin, records))
+        if origin or not step.is_chainable or self._chained.add_complete_step(step):
+            self._enqueue_step(step, origin, now)
+
+    def add_chained_step(self, chained: ChainedStep, now: float) -> None:
+        is_allowed = self._membership.is_step_allowed(chained.step, None)
+        if is_allowed and (step := self._chained.add_chained_step(chained)):
+            self._enqueue_step(step, None, now)
+
+    def add_source_result(self, result: StepResult, sender_id: int, now: float) -> None:
+        if step := self._chained.add_result(result, sender_id):
+            self._enqueue_step(step, None, now)
 
     def drop_fenced_steps(self) -> None:
+        self._chained.discard_inputs()
         is_allowed = self._membership.is_step_allowed
         self._waiting = deque(item for item in self._waiting if is_allowed(item.step, item.origin))
 
@@ -97,7 +94,7 @@ class StepQueue:
             states = replica.cache.table.encode_states(plan.damaged_blocks)
             self._reject_step(step, f"block {plan.damaged_blocks[0]} was damaged", states)
         elif replica is current_replica and self._membership.is_step_allowed(step, origin):
-            self._forward_step(step, plan, result.outputs)
+            self._forward_step(step, plan, result.outputs, now)
             new_ranges, token_count = replica.cache.commit_step(plan)
             self._finished.append((step.step_id, len(plan.batch.positions), result.duration_s, now))
             self.step_count += 1
@@ -128,6 +125,25 @@ class StepQueue:
         self._finished.clear()
         return steps
 
+    def _enqueue_step(self, step: Step, origin: Origin | None, now: float) -> None:
+        if len(self._waiting) >= MAX_WAITING_STEPS:
+            self._reject_step(step, f"the queue is full ({MAX_WAITING_STEPS} steps)")
+            return
+        is_last_hop = step.route[-1] == self._membership.configuration.worker_id
+        try:
+            records = (
+                self.sampling_records.resolve_records(step.sampling, now) if is_last_hop else []
+            )
+        except UnknownRecordError as error:
+            rejection = StepRejected(
+                step.step_id, step.epoch, str(error), b"", is_record_unknown=True
+            )
+            self._effects.send_to_coordinator(rejection)
+        except StepRejectedError as error:
+            self._reject_step(step, str(error))
+        else:
+            self._waiting.append(_WaitingStep(step, origin, records))
+
     def _try_step(self, waiting: _WaitingStep, replica: KvReplica, now: float) -> bool:
         """Submit or reject a step. Return False if the outcome depends on a submitted step."""
         step, origin, sampling = waiting
@@ -150,7 +166,7 @@ class StepQueue:
         self._effects.submit_run(graph, plan.batch, replica.cache.layout.layer_count)
         return True
 
-    def _forward_step(self, step: Step, plan: StepPlan, outputs: bytes) -> None:
+    def _forward_step(self, step: Step, plan: StepPlan, outputs: bytes, now: float) -> None:
         next_hop = step.route.index(self._membership.configuration.worker_id) + 1
         is_last_hop, trace = next_hop == len(step.route), step.trace
         logprobs = None
@@ -160,11 +176,20 @@ class StepQueue:
         if trace is not None:
             trace += hash_outputs(outputs, plan.batch, is_sampled=is_last_hop)
         if is_last_hop:
+            if step.is_chainable and outputs:
+                self._send_to_first_worker(step, outputs, now)
             result = StepResult(step.step_id, step.epoch, outputs, trace, logprobs)
             self._effects.send_to_coordinator(result)
         else:
             forwarded = replace(step, inputs=outputs, trace=trace)
             self._effects.send_to_peer(step.route[next_hop], forwarded)
+
+    def _send_to_first_worker(self, step: Step, outputs: bytes, now: float) -> None:
+        result = StepResult(step.step_id, step.epoch, outputs)
+        if len(step.route) == 1:
+            self.add_source_result(result, step.route[0], now)
+        else:
+            self._effects.send_to_peer(step.route[0], result)
 
     def _reject_step(
         self, step: Step, reason: str, block_states: bytes = b"", change_count: int = 0
