@@ -18,9 +18,11 @@ from splitserve.worker.interface import RunResult
 
 _REFERENCE_POSITION = 8000
 _PR_SET_TIMERSLACK = 29
-# Waking this thread and then the event loop takes about this long, so both wake this much before
-# an emulated step ends.
-_WAKE_UP_LEAD_S = 0.00025
+# This thread and the event loop wake before an emulated step ends, by a quantile of the time that
+# waking takes on this host. See journal/step-overhead.md.
+_WAKE_UP_QUANTILE = 0.8
+_LEAD_ADJUSTMENT_S = 0.00001
+_MAX_LEAD_S = 0.001
 
 
 class StepTime(NamedTuple):
@@ -59,6 +61,7 @@ class DeviceThread:
         # A job runs on the thread, and returns a callback for the event loop.
         self._jobs: SimpleQueue[Callable[[], Callable[[], None]] | None] = SimpleQueue()
         self._idle_at = 0.0
+        self._wake_up_lead_s = 0.0
 
     async def run_jobs(self) -> None:
         """Run until cancelled. An unexpected error on the thread is raised here."""
@@ -107,13 +110,17 @@ class DeviceThread:
             if self._step_time:
                 deadline += self._step_time.compute_duration(layer_count, batch.positions.tolist())
                 is_overrun = time.monotonic() > deadline
-                _sleep_until(deadline - _WAKE_UP_LEAD_S)
+                _sleep_until(deadline - self._wake_up_lead_s)
         self._idle_at = max(deadline, time.monotonic())
         result = RunResult(outputs, self._idle_at - started_at, is_overrun)
         return partial(self._deliver_result, result, deadline)
 
     def _deliver_result(self, result: RunResult, deadline: float) -> None:
-        while time.monotonic() < deadline:  # At most `_WAKE_UP_LEAD_S`; a sleep would overshoot.
+        if not result.is_overrun:
+            is_late = time.monotonic() > deadline
+            lead_s = self._wake_up_lead_s + (is_late + _WAKE_UP_QUANTILE - 1) * _LEAD_ADJUSTMENT_S
+            self._wake_up_lead_s = min(lead_s, _MAX_LEAD_S)
+        while time.monotonic() < deadline:  # At most `_MAX_LEAD_S`; a sleep would overshoot.
             pass
         self._handle_result(result)
 
