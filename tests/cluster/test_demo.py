@@ -1,6 +1,9 @@
+import os
+import signal
 import subprocess
 import sys
 
+import psutil
 import pytest
 from rich.console import Console
 
@@ -14,6 +17,23 @@ def test_demo_matches_the_reference_through_a_worker_crash():
     assert result.returncode == 0, result.stderr
     assert "exited with code -9" in result.stderr
     assert "PASS: 320 of 320 tokens" in result.stdout
+
+
+def test_interrupted_demo_exits_after_all_of_its_nodes():
+    with subprocess.Popen(
+        [sys.executable, "-m", "splitserve", "demo"],
+        stdout=subprocess.PIPE,
+        start_new_session=True,
+        # A test run in a shell's background inherits SIG_IGN.
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+    ) as demo:
+        assert any(b"Streaming" in line for line in demo.stdout)
+        (launcher,) = psutil.Process(demo.pid).children()
+        processes = [launcher, *launcher.children()]
+        os.killpg(demo.pid, signal.SIGINT)
+        demo.communicate()
+    assert demo.returncode == 130
+    assert [process for process in processes if process.is_running()] == []
 
 
 @pytest.mark.parametrize(

@@ -100,7 +100,11 @@ def run_cluster(
     with contextlib.ExitStack() as stack:
         if directory is None:
             directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="splitserve-")))
-        run_node(stack.enter_context(open_launcher(directory, options)).run_cluster())
+        launcher = stack.enter_context(open_launcher(directory, options))
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            # A second signal must not interrupt the stopping of the nodes.
+            stack.callback(signal.signal, signal_number, signal.SIG_IGN)
+        run_node(launcher.run_cluster())
 
 
 @app.command("fault")

@@ -24,6 +24,7 @@ def start_cluster(directory: Path, *arguments: str) -> Iterator[dict[str, Any]]:
             yield wait_for_cluster(directory, launcher)
         finally:
             launcher.terminate()
+            launcher.wait()  # After Ctrl-C, `Popen.__exit__` would wait only 0.25 s.
 
 
 def wait_for_cluster(directory: Path, launcher: subprocess.Popen[bytes]) -> dict[str, Any]:

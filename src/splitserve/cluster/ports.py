@@ -36,7 +36,10 @@ class PortReservations:
         try:
             self._bind_port(port, reuse_address=True)  # Tolerates connections in TIME_WAIT.
         except OSError as error:
-            raise UserError(f"cannot use port {port} for {node_name}: {error.strerror}") from error
+            raise UserError(
+                f"cannot use port {port} for {node_name}: {error.strerror}; "
+                f"choose another port, or stop its owner (`ss -ltnp sport = :{port}`)"
+            ) from error
 
     def close(self) -> None:
         for reservation in self.sockets.values():

@@ -20,7 +20,7 @@ def load_outline(spec: str, matrix_type: WeightType | None) -> Model:
         if matrix_type is not None:
             raise UserError(f"--quantization does not apply to {spec}")
         return load_model(spec)
-    is_json = path.suffix == ".json"
+    is_json = path.suffix.lower() == ".json"
     files = ModelFiles(str(path.absolute().parent) if is_json else spec)
     if files.gguf_filenames:
         config, tensors = gguf_checkpoint.translate_model(gguf_checkpoint.open_parts(files))

@@ -137,7 +137,10 @@ class Tokenizer:
 
     def decode_tokens(self, token_ids: Iterable[int]) -> str:
         """Decode a whole prompt. Unlike in an answer, special tokens are spelled out."""
-        return b"".join(map(self._spellings.__getitem__, token_ids)).decode(errors="replace")
+        data = bytearray()
+        for token_id in token_ids:  # `bytes.join` would hold the GIL, and so stall every stream.
+            data += self._spellings[token_id]
+        return data.decode(errors="replace")
 
     def get_spelling(self, token_id: int) -> bytes:
         return self._spellings[token_id]
