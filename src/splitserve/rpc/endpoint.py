@@ -69,14 +69,17 @@ class Endpoint:
 
         `on_failure` gets the reason for each failed attempt and each lost connection.
         """
-        backoff_s = MIN_BACKOFF_S
+        backoff_s, has_connected = MIN_BACKOFF_S, False
         while True:
             start_time = time.monotonic()
             try:
                 connection = await self.connect(address, handler)
             except OSError as error:
-                reason = describe_os_error(error)
+                # Once a handshake has succeeded, a reset does not suggest wrong credentials.
+                is_peer_down = has_connected and isinstance(error, ConnectionResetError)
+                reason = "connection reset" if is_peer_down else describe_os_error(error)
             else:
+                has_connected = True
                 try:
                     await connection.wait_closed()
                 finally:
@@ -94,7 +97,7 @@ def describe_os_error(error: OSError) -> str:
     if isinstance(error, ssl.SSLCertVerificationError):
         return (
             f"the peer's certificate was rejected ({error.verify_message}); "
-            "all nodes need the same --credentials"
+            "all nodes need --credentials from the same `credentials create`"
         )
     if isinstance(error, ssl.SSLError):
         return f"handshake failed ({error.reason}); check the address and the peer's --credentials"
