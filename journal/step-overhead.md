@@ -20,7 +20,7 @@ step ends if that is later. The kernels run inside that time, and no result is r
 
 At first the device thread slept until the deadline and then woke the event loop. Now it wakes the
 loop 250 µs early, and the loop spins through what is left. This makes the emulation more exact; it
-does nothing for a real device.
+does nothing for a real device. The lead has since become adaptive; see [vm-token-time.md](vm-token-time.md).
 
 `python -m benchmarks.step_overhead`: three alternating runs on an otherwise idle 32-core AMD
 EPYC VM, with TLS and one replica, in µs. Round trips include the Python client and both directions.

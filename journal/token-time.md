@@ -91,6 +91,7 @@ hyperthreads. Busy polling in the workers was dropped for that reason.
 
 ## Next
 
+- [Chained steps](chained-steps.md) later removed one of the seven messages.
 - Send a step's metadata to the next worker when the step starts, so that only activations and no check
   remain on the path. The estimate is 1.2 ms a token, for one more message per hop.
 - In the scheduler model, 0.6 ms of jittery overhead per message gives 25.2 tokens/s and 1.0 ms gives

@@ -1,0 +1,61 @@
+# A token's time on separate machines
+
+## Problem
+
+One host gave 25 tokens/s, and separate virtual machines 17 to 19. The explanation on record was seven
+hops at a round trip of 2.5 ms, which accounts for only 9 of the 15 ms.
+
+## Account
+
+Twelve workers with 3 cores and 40 Mbit/s each, and 200 `long-context` sessions. Timestamps in every
+process gave these means over the faster route, for 2,270 steps of 9 rows. The tokens of these runs
+were not compared with the reference.
+
+| Part | ms |
+|---|--:|
+| Emulated device time | 22.2 |
+| One transmission per link at 40 Mbit/s, computed | 6.3 |
+| Decoding, checks and queues in the workers | 6.1 |
+| Waking after the emulated step's end | 1.2 |
+| Encoding, encrypting and sending | 1.1 |
+| The remainder: six network hops | 15.7 |
+| Total | 52.6 |
+
+**Much of the remainder was the test network's MTU of 60,000 bytes.** A step fitted in one packet, which
+the sender's cap and the receiver's cap each delayed by its whole transmission time. Ethernet's packets
+overlap the two. Median TCP round trips from one idle worker to seven others:
+
+| Request | Segment size | Round trip, ms |
+|---|---|--:|
+| 10 bytes | | 2.7–3.6 |
+| 6,200 bytes | The whole request | 5.9–6.2 |
+| 6,200 bytes | 3,200 | 4.4–5.3 |
+| 6,200 bytes | 1,400 | 3.9–4.5 |
+| 12,400 bytes | The whole request | 8.3–8.9 |
+
+With segments of 1,460 bytes and the adaptive lead below, a token took 50.5 ms instead of 54.6. The idle
+figures had predicted twice that gain. Later runs use an MTU of 1,500.
+
+## Switches
+
+Each was set at random every second, and the mean token interval was regressed on them. Change in ms
+per token, ±0.4:
+
+| Switch | Large MTU, 100 s | Small segments, 80 s | Kept |
+|---|--:|--:|---|
+| [Chained steps](chained-steps.md) | −1.0 | −1.4 | Yes |
+| Wake 0.8 ms before the emulated step's end, instead of 0.25 | −1.2 | | |
+| Wake early by the 80th percentile of the host's wake-up time, at most 1 ms | | −0.5 | Yes |
+| One core each for the event loop and the two kernel threads | −1.1 | +0.2 | No |
+| Stream the KV of three steps in one message | | 0.0 | No |
+| One kernel thread | −0.3 | | No |
+| No background integrity checks | +0.4 | | No |
+| Idle-priority spinners, so that the cores never halt | **+8.6** | | No |
+
+The wake-up lead only makes the emulation more exact: no result leaves before its step time has passed.
+
+## What is left
+
+The machines' median round trips to the others ranged from 1.8 to 3.4 ms, and their hosts took up to 0.3
+cores from each. Six hops at half of a 2.3 ms round trip, added to the scheduler model's 35.6 ms without
+overhead, limit this network to about 23.5 tokens/s.
