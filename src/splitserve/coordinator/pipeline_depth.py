@@ -12,14 +12,16 @@ from splitserve.rpc.worker_messages import Report
 ADJUSTMENT_INTERVAL_S = 0.5
 TARGET_UTILIZATION = 0.92  # With jitter, queues grow long before a device is always busy.
 MAX_GROWTH = 1.15
-MIN_DEPTH_PER_SHARD = 4 / 3  # One step per device, and a third more for the links.
+MIN_DEPTH_PER_SHARD = 2 / 3  # Few steps saturate a slower shard, such as one with a large head.
+DEFAULT_DEPTH_PER_SHARD = 4 / 3  # One step per device, and a third more for the links.
 MAX_DEPTH_PER_SHARD = 2
 MIN_DECODE_SHARE = 0.75
 
 
 class PipelineDepth:
     def __init__(self, clock: Clock, shard_count: int, fixed_depth: int | None) -> None:
-        self.value = self._min_value = fixed_depth or shard_count * MIN_DEPTH_PER_SHARD
+        self.value = self._default_value = fixed_depth or shard_count * DEFAULT_DEPTH_PER_SHARD
+        self._min_value = fixed_depth or shard_count * MIN_DEPTH_PER_SHARD
         self._max_value = fixed_depth or shard_count * MAX_DEPTH_PER_SHARD
         self._clock = clock
         self._timer = IntervalTimer(clock, ADJUSTMENT_INTERVAL_S)
@@ -39,13 +41,13 @@ class PipelineDepth:
         if not self._timer.restart_if_due():
             return False
         utilization = max(map(_compute_utilization, self._reports.values()), default=0)
-        # Depth sets the size of a step only while there are several decode rows to divide.
-        min_output_count = max(2 * self._step_count, MIN_DECODE_SHARE * self._row_count)
-        if utilization and self._output_count > min_output_count:
-            value = self.value * min(TARGET_UTILIZATION / utilization, MAX_GROWTH)
+        if utilization and self._output_count > MIN_DECODE_SHARE * self._row_count:
+            # More steps are smaller only while each has several decode rows to divide.
+            max_growth = MAX_GROWTH if self._output_count > 2 * self._step_count else 1
+            value = self.value * min(TARGET_UTILIZATION / utilization, max_growth)
             self.value = min(max(value, self._min_value), self._max_value)
         else:
-            self.value = (self.value + self._min_value) / 2
+            self.value = (self.value + self._default_value) / 2
         self._reports.clear()
         self._step_count = self._row_count = self._output_count = 0
         return True
