@@ -61,11 +61,11 @@ def start_target(options, *flags, may_resume=True):
         yield load_local_target(directory)
 
 
-def record_scenario(options, target, run_scenario):
+def record_scenario(options, target, run_scenario, workload=None):
     """Await `run_scenario(run)` after the preload. Return the history and its result."""
     vocab_size = load_tokenizer(target.model).vocab_size
     settings = RunSettings(
-        WORKLOADS[options.workload],
+        workload or WORKLOADS[options.workload],
         options.sessions,
         duration_s=0,
         seed=options.seed,

@@ -8,6 +8,8 @@ The two engines run alternately, on the same random prompts, which are new in ea
 the time until every sequence has its first token, and decode is the time for the following greedy
 tokens. The cluster is timed at an HTTP client, with its log, coordinators and gateways on the same
 cores. Its decode phase is a second request, which finds the prompt's KV in the prefix cache.
+
+llama.cpp's defaults were its fastest settings with float16 KV. See journal/real-model.md.
 """
 
 # The peer's environment has no splitserve and this one has no llama_cpp, so imports are local.
