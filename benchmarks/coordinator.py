@@ -49,6 +49,7 @@ from tests.tokenlog.harness import LogCluster, run_coordinator
 MODEL = "synthetic:demo"
 LAYER_RANGES = tuple(itertools.pairwise(range(0, 13, 2)))
 SESSIONS_PER_GROUP = 200
+PRELOADS_PER_GROUP = 4  # At a time.
 BLOCK_COUNT = 7055  # As in the `roverlake` profile.
 CONTEXT_LENGTH = 8192
 DOCUMENT_LENGTH = 7000
@@ -244,8 +245,9 @@ async def measure_coordinators(cluster, group_count, run_count, mean_answer_leng
     conversations = []
     for seed in range(group_count * SESSIONS_PER_GROUP):
         conversations.append(Conversation(pools[seed % GATEWAY_COUNT], seed, mean_answer_length))
-        await wait_until(lambda: len(conversations) - Conversation.totals.turn_count < group_count)
-    await wait_until(lambda: Conversation.totals.turn_count == len(conversations))
+        # In a continuous preload, a faster group would get more documents than its pool holds.
+        if len(conversations) % (PRELOADS_PER_GROUP * group_count) == 0:
+            await wait_until(lambda: Conversation.totals.turn_count == len(conversations))
     for process in workers:
         process.send_signal(signal.SIGUSR1)
     for seed, conversation in enumerate(conversations):

@@ -37,7 +37,7 @@ def create_example(type_info):
         case inspect.CollectionType():
             return [create_example(type_info.item_type)] * 2
         case inspect.DictType():
-            return {"key": create_example(type_info.value_type)}
+            return {create_example(type_info.key_type): create_example(type_info.value_type)}
     scalars = {
         inspect.StrType: "text",
         inspect.BytesType: bytes(8),
@@ -120,7 +120,7 @@ def fuzz_records(data):
                 index.split_digests()
             case records.BatchRecord() as batch:
                 tail = LogTail()
-                tail.apply_record(batch)
+                tail.apply_records(batch)
                 tail.list_segments()
     except records.DamagedRecordError:
         return False

@@ -202,8 +202,9 @@ class Coordinator:
 
 
 @contextlib.asynccontextmanager
-async def run_coordinator(client, cluster_name="test", retention_s=3600, prefetched=None):
+async def run_coordinator(client, cluster_name="test", retention_s=3600, prefetcher=None):
     leadership = await asyncio.wait_for(win_election(client, cluster_name, "node"), TIMEOUT_S)
+    prefetched = prefetcher and prefetcher.take_cache(leadership.previous_nonce)
     coordinator = Coordinator(client, leadership, retention_s, prefetched)
     try:
         yield coordinator

@@ -30,16 +30,16 @@ def test_invalid_planes_are_rejected(planes):
 
 def test_gap_in_the_positions_is_rejected():
     tail = LogTail()
-    tail.apply_record(create_record((1, 1, 10), (1, 3, 12)))
+    tail.apply_records(create_record((1, 1, 10), (1, 3, 12)))
     with pytest.raises(DamagedRecordError, match="do not continue"):
         tail.list_segments()
 
 
 def test_read_during_a_checkpoint_leaves_the_frozen_segments_unchanged():
     tail = LogTail()
-    tail.apply_record(create_record((2, 5, 20), (1, 1, 10), (2, 6, 21)))
+    tail.apply_records(create_record((2, 5, 20), (1, 1, 10), (2, 6, 21)))
     tail.freeze_segments()
-    tail.apply_record(create_record((2, 7, 22), finishes=[Segment(2, finish_reason="stop")]))
+    tail.apply_records(create_record((2, 7, 22), finishes=[Segment(2, finish_reason="stop")]))
     assert tail.copy_segments([2, 3]) == {2: Segment(2, 4, [20, 21, 22], "stop")}
     assert tail.frozen.pop(2) == Segment(2, 4, [20, 21])
     assert tail.copy_segments([2]) == {2: Segment(2, 6, [22], "stop")}
@@ -47,7 +47,7 @@ def test_read_during_a_checkpoint_leaves_the_frozen_segments_unchanged():
 
 def test_removal_drops_frozen_and_ungrouped_tokens():
     tail = LogTail()
-    tail.apply_record(create_record((1, 1, 10)))
+    tail.apply_records(create_record((1, 1, 10)))
     tail.freeze_segments()
-    tail.apply_record(create_record((1, 2, 11), (2, 1, 20), removed_tags=[1]))
+    tail.apply_records(create_record((1, 2, 11), (2, 1, 20), removed_tags=[1]))
     assert tail.list_segments() == [Segment(2, 0, [20])]

@@ -2,6 +2,7 @@
 
 import itertools
 from collections import Counter, OrderedDict
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -205,9 +206,8 @@ class Admission:
         return min(heads, key=lambda head: self._tenant_loads[head.tenant], default=None)
 
     def _is_mostly_cached(self, sequence: Sequence, hashes: list[int]) -> bool:
-        return any(
-            sequence.tag in group.adopted_lengths
-            or group.affinity.count_cached_blocks(hashes) >= max(len(hashes) - 1, 1)
+        return bool(self._labeller.list_adopting_groups(sequence.tag)) or any(
+            group.affinity.count_cached_blocks(hashes) >= max(len(hashes) - 1, 1)
             for group in self._groups.values()
         )
 
@@ -238,9 +238,17 @@ class Admission:
     ) -> GroupHandle | None:
         if (hold := self._holds.get(sequence)) and hold.group.is_serving:
             return hold.group
+        # After a takeover, a session returns to its group: the loads are still incomplete.
+        for groups in (self._labeller.list_adopting_groups(sequence.tag), self._groups.values()):
+            if group := self._find_cheapest_group(groups, sequence, hashes, block_count):
+                return group
+        return None
+
+    def _find_cheapest_group(
+        self, groups: Iterable[GroupHandle], sequence: Sequence, hashes: list[int], block_count: int
+    ) -> GroupHandle | None:
         costs: dict[GroupHandle, tuple[int, int, int]] = {}
-        for group in self._groups.values():
-            # After a takeover, a session returns to its group: the loads are still incomplete.
+        for group in groups:
             adopted_count = group.adopted_lengths.get(sequence.tag, 0)
             is_open = group.is_serving and (group.is_active or adopted_count)
             if not is_open or group.run_count + group.hold_count >= self._settings.max_running:

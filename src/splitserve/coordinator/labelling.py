@@ -20,6 +20,7 @@ class BlockLabeller:
         self._clock = clock
         self._effects = effects
         self._tags: dict[int, None] = {}  # Ascending.
+        self._groups_by_tag: dict[int, list[GroupHandle]] = {}  # Inverts `adopted_lengths`.
         self._is_loading = False
         self._wait_deadline = 0.0
 
@@ -30,15 +31,21 @@ class BlockLabeller:
     def record_adoption(self, group: GroupHandle, chain_lengths: dict[int, int]) -> None:
         group.is_adopted, group.adopted_lengths = True, chain_lengths
         group.status.outage = None  # Adoption needs a route, which the next status will show.
+        for tag in chain_lengths:
+            self._groups_by_tag.setdefault(tag, []).append(group)
         if chain_lengths:
             self._tags = dict.fromkeys(sorted({*self._tags, *chain_lengths}))
             self._wait_deadline = self._clock.now + WAIT_TIMEOUT_S
 
+    def list_adopting_groups(self, tag: int) -> list[GroupHandle]:
+        groups = self._groups_by_tag.get(tag, ())
+        return [group for group in groups if self._groups.get(group.index) is group]
+
     def discard_tag(self, tag: int) -> None:
         """A session that runs again labels its blocks with its own tokens."""
         self._tags.pop(tag, None)
-        for group in self._groups.values():
-            group.adopted_lengths.pop(tag, None)
+        for group in self._groups_by_tag.pop(tag, ()):
+            del group.adopted_lengths[tag]
 
     def request_page(self) -> None:
         if self._tags and not self._is_loading:

@@ -158,7 +158,9 @@ class Membership:
     def reconcile_slots(self) -> None:
         # Just after a takeover, a group looks idle because its sessions are still being loaded.
         for index, group in self.groups.items() if self._clock.now > TAKEOVER_GRACE_S else ():
-            if self.record.group_modes[index] == "draining" and not group.run_count:
+            if self.record.group_modes[index] == "draining" and not (
+                group.run_count or group.hold_count
+            ):
                 self._remove_group(index)
         for worker in list(self.workers.values()):
             if slot := worker.member_slot:

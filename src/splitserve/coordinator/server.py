@@ -95,7 +95,7 @@ class CoordinatorServer:
             self._gateways,
             self._pool,
             endpoint,
-            prefetcher.take_cache(),
+            prefetcher.take_cache(leadership.previous_nonce),
         )
         try:
             await self._term.run()

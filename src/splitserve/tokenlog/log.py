@@ -43,7 +43,7 @@ CHUNK_CACHE_DURATION_S = 20.0
 READ_GROUP_SIZE = 64
 MAX_CONCURRENT_READS = 4
 SCAN_PAGE_SIZE = 256
-REPLAY_PAGE_SIZE = 4096  # Keys.
+REPLAY_PAGE_SIZE = 512  # Each page visits every running session.
 SCAN_PAUSE_S = 0.1
 SCAN_DELAY_PER_SESSION_S = 0.001  # The scan would compete with the sessions that are resuming.
 
@@ -82,10 +82,8 @@ class TokenLog:
         self._catalog = Catalog(retention_s)
         self._writer = LogWriter(self._keys, leadership.record, self._catalog)
         self._revision = leadership.revision  # Of the last commit. It matches the writer's tail.
-        if prefetched is None or prefetched.leader_nonce != leadership.previous_nonce:
-            prefetched = PrefetchCache()
-        self._prefetched = prefetched
-        self._chunk_cache: dict[bytes, bytes] | None = prefetched.chunks
+        self._prefetched = prefetched or PrefetchCache()
+        self._chunk_cache: dict[bytes, bytes] | None = self._prefetched.chunks
         self._committed_entry_count = 0
         self._unreported_batch: Batch | None = None
         self._expiring_tags: Sequence[int] = ()
@@ -231,9 +229,8 @@ class TokenLog:
         keys = [item.key async for item in items]
         missing_keys = [key for key in keys if key not in records]
         await self._read_in_groups(missing_keys, read_records)
-        for group in split_sequence(keys, READ_GROUP_SIZE):
-            for key in group:
-                self._writer.apply_record(records[key])
+        for group in split_sequence(keys, REPLAY_PAGE_SIZE):
+            self._writer.apply_records(*(records[key] for key in group))
             await asyncio.sleep(0)
         tags = self._writer.finish_replay()
         indexes = self._prefetched.apply_tail(self._writer.tail.copy_segments(tags))

@@ -99,6 +99,8 @@ class PrefetchCache:
 class SessionPrefetcher:
     def __init__(self, client: EtcdClient, cluster_name: str) -> None:
         self.cache = PrefetchCache()
+        # A fetch can see this standby's own election before the election returns.
+        self._previous_cache: PrefetchCache | None = None
         self._client = client
         self._keys = KeySpace(cluster_name)
 
@@ -107,12 +109,15 @@ class SessionPrefetcher:
             # A leader reads whatever is missing, and reports these errors.
             with contextlib.suppress(EtcdError, DamagedRecordError):
                 await self.fetch_sessions()
-            self.cache.evict_items(time.monotonic() - IDLE_TIMEOUT_S)
+            for cache in filter(None, (self.cache, self._previous_cache)):
+                cache.evict_items(time.monotonic() - IDLE_TIMEOUT_S)
             await asyncio.sleep(PREFETCH_INTERVAL_S)
 
-    def take_cache(self) -> PrefetchCache:
-        cache, self.cache = self.cache, PrefetchCache()
-        return cache
+    def take_cache(self, leader_nonce: int | None) -> PrefetchCache:
+        """Return what was fetched during that leader's term, and drop everything else."""
+        caches = filter(None, (self.cache, self._previous_cache))
+        self.cache, self._previous_cache = PrefetchCache(), None
+        return next((item for item in caches if item.leader_nonce == leader_nonce), PrefetchCache())
 
     async def fetch_sessions(self) -> None:
         keys = self._keys
@@ -123,7 +128,8 @@ class SessionPrefetcher:
             return
         leader = decode_record(keys.leader, response.kvs[0].value, LeaderRecord)
         if leader.nonce != self.cache.leader_nonce:
-            self.cache = PrefetchCache(leader.nonce, chunks=self.cache.chunks)
+            self._previous_cache = self.cache
+            self.cache = PrefetchCache(leader.nonce, chunks=dict(self.cache.chunks))
         reader = SnapshotReader(self._client, keys, response.header.revision, self.cache.chunks)
         await self._fetch_batch_records(reader)
         self.cache.next_sequence = leader.sequence + 1
@@ -140,7 +146,7 @@ class SessionPrefetcher:
         for item in items:
             record = cache.records[item.key] = decode_record(item.key, item.value, BatchRecord)
             cache.record_times[item.key] = now
-            tail.apply_record(record)
+            tail.apply_records(record)
             for tag in record.removed_tags:
                 cache.sessions.pop(tag, None)
         for segment in tail.list_segments():

@@ -64,15 +64,9 @@ class LogTail:
         """Ungrouped rows do not count."""
         return tag in self.frozen or tag in self._recent
 
-    def apply_record(self, record: BatchRecord) -> None:
-        for segment in record.segments:
-            self._recent[segment.tag].merge_segment(segment)
-        self._ungrouped_rows += unpack_tokens(record.token_planes).tobytes()
-        for tag, logprobs in record.logprobs.items():
-            self._ungrouped_logprobs.setdefault(tag, bytearray()).extend(logprobs)
-        self._removed_tags += record.removed_tags
-        for tag in record.removed_tags:
-            self.frozen.pop(tag, None)
+    def apply_records(self, *records: BatchRecord) -> None:
+        for record in records:
+            self._add_record(record)
         if len(self._ungrouped_rows) > MAX_UNGROUPED_ROW_COUNT * TOKEN_ROW.itemsize:
             self._group_rows()
 
@@ -93,6 +87,16 @@ class LogTail:
             for segment in filter(None, (self.frozen.get(tag), self._recent.get(tag))):
                 copies[tag].merge_segment(segment)
         return copies
+
+    def _add_record(self, record: BatchRecord) -> None:
+        for segment in record.segments:
+            self._recent[segment.tag].merge_segment(segment)
+        self._ungrouped_rows += unpack_tokens(record.token_planes).tobytes()
+        for tag, logprobs in record.logprobs.items():
+            self._ungrouped_logprobs.setdefault(tag, bytearray()).extend(logprobs)
+        self._removed_tags += record.removed_tags
+        for tag in record.removed_tags:
+            self.frozen.pop(tag, None)
 
     def _group_rows(self) -> None:
         if self._ungrouped_rows:

@@ -146,12 +146,12 @@ class LogWriter:
             if self.tail.frozen.pop(tag).end == self._positions.get(tag):
                 del self._positions[tag]
         if batch.record:
-            self.apply_record(batch.record)
+            self.apply_records(batch.record)
 
-    def apply_record(self, record: BatchRecord) -> None:
-        """Update `tail` with a committed record of this term or of an earlier one."""
+    def apply_records(self, *records: BatchRecord) -> None:
+        """Update `tail` with committed records of this term or of an earlier one."""
         self._has_batch_records = True
-        self.tail.apply_record(record)
+        self.tail.apply_records(*records)
 
     def finish_replay(self) -> set[int]:
         """Call this after applying the records of earlier terms. Return the tags in `tail`."""
