@@ -34,8 +34,13 @@ that of the real token, so the rule that a position is assigned one token still 
 | 0.6 ms | 25.3, 25.3 | 25.5, 25.6 | 19.0, 19.1 | 19.3, 19.4 |
 | 1.7 ms | 19.5, 19.6 | 20.2, 20.2 | 17.2, 17.2 | 17.6, 17.5 |
 
-The four stalls were 118 to 148 ms before and 134 to 160 ms after, and those at the rejoin rose from
-89–95 to 95–107 ms. A sequence that returns to its lane now has one more row on its old route.
+Those two seeds suggested longer stalls. Twelve freezes at 0.7 ms did not confirm that, but show two costs:
+
+| Mean (worst), ms | Before | After |
+|---|--:|--:|
+| Stall | 133 (151) | 127 (143) |
+| Longest gap at the rejoin, where a returning row also runs on its old route | 86 (97) | 103 (119) |
+| First token, p95 | 185 (208) | 199 (215) |
 
 On separate machines, chaining was switched on and off at random each second
 ([vm-token-time.md](vm-token-time.md)). It saved 1.0 and 1.4 ms (±0.4) of a token's 51 to 55.
