@@ -61,7 +61,7 @@ cause: admission weighed load against cached blocks for a resumed answer too, an
 that had to recompute it. An answer that has begun now goes where most of it is cached.
 
 With that change, five groups and 500 sessions ran for 50 s without faults, and the longest gap after a
-reconnection was 0.38 s. That run is too short to prove the cause, and the fault run was not repeated.
+reconnection was 0.38 s. That run is too short to prove the cause, but [a model](reconnections.md) confirmed it.
 
 ## Takeovers at 2,000 sessions
 
@@ -72,6 +72,7 @@ reconnection was 0.38 s. That run is too short to prove the cause, and the fault
 | SIGKILL, with change C below | | | | | 5.66 s |
 
 No request was refused. A new turn's first token took up to 9.4, 5.2 and 5.6 s.
+[takeover.md](takeover.md#ten-groups) has the causes.
 
 Restarting the only coordinator of the five groups, after their measured period, stalled them for 8.7 s.
 
@@ -87,7 +88,7 @@ Both ran on two groups, beside the other small clusters.
 
 ## Changes to the main process
 
-`python -m benchmarks.coordinator run` on idle 8-core machines. **The earlier gaps of 1 to 6 s came
+`python -m benchmarks.coordinator run`, which then had stand-in groups, on idle 8-core machines. **The earlier gaps of 1 to 6 s came
 mostly from the busy host:** the unchanged code had 49,700 tokens/s with gaps of 0.2 s on five machines of six.
 In the interval after a takeover, the gaps were 0.6 to 1.8 s, and 0.4 to 1.2 s with change A.
 The figures are those of each run's first interval and first takeover. Each change includes the earlier ones.
@@ -123,20 +124,11 @@ twelve pauses was 129 ms either way. False suspicions were rarer than with full-
 group's first run, and 17 in a minute at ten groups. Several came in bursts that named whole groups at once,
 which points at the coordinator's machine. Under 0.1% of the steps were repeated.
 
-## The next bottleneck, and 1,200 workers
+## The next bottleneck
 
 The rate per session is bound by latency: about 34 ms of a token's 52 are the profile's, and the rest
 is seven hops and their queues. The further 5 ms at ten groups were not traced. Every step passes through
 the coordinator's machine, whose two tunnel processes took half a core each.
 
 **That machine is the next bottleneck.** With the tunnels, it used 5.0 of 8 cores, so it would saturate at about 16 groups.
-Linear extrapolation of the measured costs to 100 groups and 340,000 tokens/s, which was not simulated:
-
-| Part | At 120 workers | At 1,200 | What it would need |
-|---|--:|--:|---|
-| Group processes | 3.1 cores | 31 | Machines of their own. They already talk to the main process only by messages, but a lost connection must then no longer end the term |
-| Main process | 0.6 cores | 4 to 6 | One event loop ends near 20 groups. Sessions must be partitioned among about eight, with one owner of the membership |
-| Log leader | 0.9 cores | Up to 9 | 800 turns/s and their checkpoints are about 14,000 operations/s. One transaction in flight allows about 5,000, so each partition needs its own log |
-| Takeover | 2 s + 1.6 ms per session | 34 s | Partitions that fail over independently |
-| Gateways | 1.9 cores | 19 | More processes, and a status on request: every announcement lists every worker |
-| Cold start | 153 s | About 600 s | A tree instead of a chain; a further worker in a chain cost 2.5 s |
+[hundred-groups.md](hundred-groups.md) simulates what 1,200 workers would need.

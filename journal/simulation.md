@@ -36,3 +36,13 @@ can have the same handle. It now compares the pool objects.
 
 A regression test pinned to the first two seeds stopped reaching the state after the next change to the
 scheduler. Two direct tests of the worker core replaced it.
+
+## The strictness of the fencing check
+
+The check began only when an epoch went to the log, and covered only a result's sender. It now begins
+when the group is told, covers every worker on the route, and requires that tokens accepted before a
+fence reach the log before its epoch. It cannot begin at the main process's decision, of which the group
+learns by a message.
+
+The production code passed unchanged. But so did 300 random seeds with the fencing of routes removed.
+`test_fencing.py` evicts healthy workers with steps in flight, and detects that mutation within eight seeds.
