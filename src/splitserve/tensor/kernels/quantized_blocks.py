@@ -21,7 +21,7 @@ from splitserve.tensor.kernels.compiler import (
     emit_call,
     intrinsic,
 )
-from splitserve.tensor.kernels.pointers import I8, I16, I32, I64
+from splitserve.tensor.kernels.pointers import I8, I16, I32, I64, emit_prefetch
 from splitserve.tensor.kernels.tiles import (
     CONSTANT,
     INT32_VECTOR,
@@ -36,7 +36,7 @@ from splitserve.tensor.kernels.tiles import (
 )
 from splitserve.tensor.kernels.weights import emit_type_switch
 from splitserve.tensor.layout import BLOCK_FORMATS, WeightType
-from splitserve.tensor.program import GROUP_COLUMNS, LANES, VECTOR_BYTES
+from splitserve.tensor.program import ACTIVATION_BYTES, GROUP_COLUMNS, LANES, VECTOR_BYTES
 
 WORD_COUNT = GROUP_COLUMNS // 4
 DECODED_VECTORS = WORD_COUNT + 2
@@ -260,6 +260,8 @@ def add_group_products(
         pointer = emit_pointer(builder, activations, I64(offset), field_type)
         return emit_broadcast(builder, builder.load(pointer))
 
+    # The weights evict the activations from the L1 cache, and the CPU cannot prefetch all rows.
+    emit_prefetch(builder, emit_pointer(builder, activations, I64(2 * ACTIVATION_BYTES), I8))
     inputs = [load_field(4 * word, I32) for word in range(WORD_COUNT)]
     scale, input_sum = load_field(_SCALE, _FLOAT), load_field(_SUM, _FLOAT)
     half_sums = [load_field(_HALF_SUMS + 4 * half, I32) for half in range(2)]
