@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from splitserve.rpc.worker_messages import ChainedStep, StepResult
+from splitserve.worker.chained_steps import DISCARD_INTERVAL_S
 from tests.worker.core_harness import FakeNetwork, compute_reference, create_chain, create_step
 
 CHAIN = create_chain([0])
@@ -26,8 +27,8 @@ def network():
     return network
 
 
-def send_chained_step(network, output_index=0):
-    step = ChainedStep(create_chainable_step([5, 0]), 1, {0: output_index})
+def send_chained_step(network):
+    step = ChainedStep(create_chainable_step([5, 0]), 1, {0: 0})
     network.workers[0].send_command(step)
 
 
@@ -75,6 +76,13 @@ def test_result_of_a_fenced_worker_is_not_used(network, senders):
     senders[0](network)
     network.configure_worker(network.workers[0], [network.workers[0].member], epoch=2)
     senders[1](network)
+    assert collect_inputs(network) == []
+
+
+def test_unused_token_ids_expire(network):
+    send_result(network)
+    network.advance_time(DISCARD_INTERVAL_S)
+    send_chained_step(network)
     assert collect_inputs(network) == []
 
 

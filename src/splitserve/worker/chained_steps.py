@@ -7,18 +7,20 @@ from splitserve.rpc.worker_messages import ChainedStep, Step, StepResult
 
 # An entry is needed for about one step time. Losing one delays a step, or runs it twice.
 MAX_ENTRIES = 64
+DISCARD_INTERVAL_S = 5.0  # Entries hold token ids, which must not outlive their session for long.
 
 _StepKey = tuple[int, int, int]  # The route's last worker, the epoch and the step id.
 _Value = TypeVar("_Value")
 
 
 class ChainedSteps:
-    """Each method returns the step to start now, if any."""
+    """Each `add_` method returns the step to start now, if any."""
 
     def __init__(self) -> None:
         self._steps_by_source: dict[_StepKey, ChainedStep] = {}
         self._outputs: dict[_StepKey, bytes] = {}
         self._started: dict[_StepKey, None] = {}
+        self._discard_at = 0.0
 
     def add_chained_step(self, chained: ChainedStep) -> Step | None:
         source = chained.step.route[-1], chained.step.epoch, chained.source_step_id
@@ -37,8 +39,12 @@ class ChainedSteps:
         _insert_entry(self._started, key, None)
         return step
 
+    def handle_tick(self, now: float) -> None:
+        if now >= self._discard_at:
+            self._discard_at = now + DISCARD_INTERVAL_S
+            self.discard_inputs()
+
     def discard_inputs(self) -> None:
-        """Call this when a sender may have been fenced."""
         self._steps_by_source.clear()
         self._outputs.clear()
 

@@ -118,7 +118,7 @@ class WorkerCore:
     def handle_tick(self, now: float) -> None:
         if self.replica:
             self.replica.handle_tick(now)
-        self._steps.sampling_records.evict_records(now)
+        self._steps.handle_tick(now)
         self._steps.submit_steps(self.replica, now)
 
     def _apply_configuration(self, configuration: Configure, now: float) -> None:

@@ -37,7 +37,7 @@ class StepQueue:
     def __init__(self, effects: Effects, membership: Membership) -> None:
         self.step_count = 0
         self.overrun_count = 0
-        self.sampling_records = SamplingRecords()
+        self._sampling_records = SamplingRecords()
         self._effects = effects
         self._membership = membership
         self._chained = ChainedSteps()
@@ -62,6 +62,10 @@ class StepQueue:
     def add_source_result(self, result: StepResult, sender_id: int, now: float) -> None:
         if step := self._chained.add_result(result, sender_id):
             self._enqueue_step(step, None, now)
+
+    def handle_tick(self, now: float) -> None:
+        self._sampling_records.evict_records(now)
+        self._chained.handle_tick(now)
 
     def drop_fenced_steps(self) -> None:
         self._chained.discard_inputs()
@@ -132,7 +136,7 @@ class StepQueue:
         is_last_hop = step.route[-1] == self._membership.configuration.worker_id
         try:
             records = (
-                self.sampling_records.resolve_records(step.sampling, now) if is_last_hop else []
+                self._sampling_records.resolve_records(step.sampling, now) if is_last_hop else []
             )
         except UnknownRecordError as error:
             rejection = StepRejected(
