@@ -164,8 +164,8 @@ class SimulatedClient(Process):
         if status.finish_reason:
             is_cancelled = status.finish_reason == "cancelled"
             is_complete = self._received == self._expected
-            is_justified = self._command_type is FinishSession if is_cancelled else is_complete
-            check_promise(is_justified, "P1: a session ended early")
+            is_expected = self._command_type is FinishSession if is_cancelled else is_complete
+            check_promise(is_expected, "P1: a session ended early")
             self._end_turn()
         elif self._command_type in (OpenSession, GetSession):
             self._interrupt_randomly()

@@ -67,7 +67,7 @@ class SimulatedCoordinator(Process):
             process.pause_for(duration_s)
 
     def is_fenced(self, worker_id, epoch):
-        """Judge by the entries handed to the log, apart from the state of either core."""
+        """Check against the entries handed to the log, apart from the state of either core."""
         return epoch < self._join_epochs.get(worker_id, math.inf)
 
     def handle_reset(self, connection):

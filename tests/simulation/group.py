@@ -46,7 +46,7 @@ class SimulatedGroup(Process):
         self._world = parent.world
         self._attachments = {}
         self._connections = {}
-        # These three are tracked apart from the core's state, to judge the core's fencing.
+        # These three are tracked apart from the core's state, to check the core's fencing.
         self._join_epochs = {}
         self._routes = {}  # By step id.
         self._unreported_hops = set()  # The worker ids and step epochs behind the next output.

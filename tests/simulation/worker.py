@@ -41,7 +41,7 @@ class SimulatedWorker(Process):
         self.slow_until = 0.0
         self.busy_until = 0.0
         self._pool_handle = None
-        self._configuration = None  # Tracked apart from the core's, to judge the core's fencing.
+        self._configuration = None  # Tracked apart from the core's, to check the core's fencing.
         self.call_repeatedly(TICK_INTERVAL_S, lambda: self.core.handle_tick(self.engine.now))
 
     @property

@@ -8,7 +8,7 @@ from splitserve.rpc.worker_messages import BlockHeader
 STRAGGLER_TIMEOUT_S = 0.3
 
 
-class BlockSurvey:
+class BlockScan:
     def __init__(self, inventory: KvInventory) -> None:
         self.headers: dict[int, BlockHeader] = {}  # The newest generation of each block.
         self._inventory = inventory

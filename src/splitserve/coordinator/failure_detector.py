@@ -1,6 +1,6 @@
 """Decides which workers and links of a group to avoid, and which steps are lost.
 
-A late step accuses nobody. It triggers a poll, and the reports show where the step is: on a worker
+A late step marks no worker. It triggers a poll, and the reports show where the step is: on a worker
 that does not answer, on a device that takes too long, or between two workers.
 """
 
@@ -16,7 +16,7 @@ from splitserve.coordinator.health import (
     Health,
     LinkHealth,
     WorkerHealth,
-    judge_delay,
+    classify_delay,
 )
 from splitserve.coordinator.interface import GroupEffects, Route
 from splitserve.rpc.worker_messages import Poll, Report
@@ -59,7 +59,7 @@ class FailureDetector:
 
     def get_health(self, worker_id: int) -> Health:
         worker = self.workers.get(worker_id)
-        return worker.verdict.health if worker else Health.DOWN
+        return worker.health_state.health if worker else Health.DOWN
 
     def is_silent(self, worker_id: int) -> bool:
         return self.workers[worker_id].get_silence(self._clock.now) > DOWN_TIMEOUT_S
@@ -101,10 +101,10 @@ class FailureDetector:
         worker.change_count = report.change_count
         if report.headers is None:
             worker.round_trip.add_sample(now, min(now - polled_at, self._get_timeout(worker)))
-        self._judge_device(worker, report)
+        self._update_device_health(worker, report)
         for sender in report.probed_by:
             if link := self.links.get((sender, worker_id)):
-                link.heard_at, link.is_confirmed = now, True
+                link.last_seen_at, link.is_confirmed = now, True
         return self._find_lost_steps(worker_id, report, polled_at)
 
     def record_device_failure(self, worker_id: int) -> None:
@@ -123,18 +123,18 @@ class FailureDetector:
         )
         self.poll_workers(URGENT_POLL_INTERVAL_S if has_unexplained_delay else POLL_INTERVAL_S)
 
-    def update_verdicts(self) -> tuple[list[int], list[Link]]:
+    def update_health_states(self) -> tuple[list[int], list[Link]]:
         """Return the workers and links whose health changed."""
         now = self._clock.now
         workers = [
             worker_id
             for worker_id, worker in self.workers.items()
-            if worker.verdict.update_health(now, *self._judge_worker(worker))
+            if worker.health_state.update_health(now, *self._classify_worker(worker))
         ]
         links = [
             link
             for link, state in self.links.items()
-            if state.verdict.update_health(now, self._judge_link(state), "loses steps")
+            if state.health_state.update_health(now, self._classify_link(state), "loses steps")
         ]
         return workers, links
 
@@ -144,7 +144,7 @@ class FailureDetector:
         probe = [
             receiver
             for (sender, receiver), link in self.links.items()
-            if sender == worker_id and link.verdict.health
+            if sender == worker_id and link.health_state.health
         ]
         self._effects.send_to_worker(worker_id, Poll(poll_id, worker.change_count, probe))
 
@@ -162,16 +162,16 @@ class FailureDetector:
         is_sending_inventory = worker.change_count == 0
         return DOWN_TIMEOUT_S if is_sending_inventory else worker.round_trip.base_s + self._margin_s
 
-    def _judge_worker(self, worker: WorkerHealth) -> tuple[Health, str]:
+    def _classify_worker(self, worker: WorkerHealth) -> tuple[Health, str]:
         if self._clock.now < worker.failed_until:
             return Health.DOWN, "fails to run steps"
-        health = judge_delay(worker.get_silence(self._clock.now), self._get_timeout(worker))
+        health = classify_delay(worker.get_silence(self._clock.now), self._get_timeout(worker))
         if health < worker.device_evidence:
             return worker.device_evidence, "runs steps too slowly"
         return health, "answers late" if health == Health.SUSPECT else "does not answer"
 
-    def _judge_device(self, worker: WorkerHealth, report: Report) -> None:
-        # Judged only by its own history, a device that stays slow would become the norm.
+    def _update_device_health(self, worker: WorkerHealth, report: Report) -> None:
+        # Compared only with its own history, a device that stays slow would become the norm.
         copies = [other.step_time for other in self.workers.values() if other.shard == worker.shard]
         fastest = min(copies, key=lambda estimate: (not estimate.has_samples, estimate.duration_s))
 
@@ -191,16 +191,16 @@ class FailureDetector:
         hung_after_s = HUNG_DEVICE_FACTOR * worker.step_time.predict_duration(
             report.running_row_count
         )
-        hang_evidence = judge_delay(report.running_us / 1e6 - hung_after_s, self._margin_s)
+        hang_evidence = classify_delay(report.running_us / 1e6 - hung_after_s, self._margin_s)
         worker.device_evidence = max(
             hang_evidence, Health.SUSPECT if has_slow_step else Health.HEALTHY
         )
 
-    def _judge_link(self, link: LinkHealth) -> Health:
-        if link.is_confirmed and link.verdict.health == Health.HEALTHY:
+    def _classify_link(self, link: LinkHealth) -> Health:
+        if link.is_confirmed and link.health_state.health == Health.HEALTHY:
             return Health.HEALTHY  # It is no longer probed.
         timeout_s = 3 * POLL_INTERVAL_S + self._margin_s if link.is_confirmed else 0
-        health = judge_delay(self._clock.now - link.heard_at, timeout_s)
+        health = classify_delay(self._clock.now - link.last_seen_at, timeout_s)
         return health if link.is_confirmed else max(health, Health.SUSPECT)
 
     def _find_lost_steps(self, worker_id: int, report: Report, polled_at: float) -> list[int]:
@@ -230,4 +230,4 @@ class FailureDetector:
             return  # The worker's fault explains the loss.
         state = self.links.setdefault(link, LinkHealth(self._clock.now))
         if state.is_confirmed:
-            state.heard_at, state.is_confirmed = self._clock.now, False
+            state.last_seen_at, state.is_confirmed = self._clock.now, False

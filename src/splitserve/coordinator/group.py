@@ -7,7 +7,7 @@ import logging
 from collections import Counter
 from collections.abc import Iterator
 
-from splitserve.coordinator.adoption import BlockSurvey
+from splitserve.coordinator.adoption import BlockScan
 from splitserve.coordinator.block_manager import BlockManager
 from splitserve.coordinator.catch_up import SCAN_INTERVAL_S
 from splitserve.coordinator.clock import Clock, IntervalTimer
@@ -76,7 +76,7 @@ class ReplicaGroup:
             StepBuilder(epoch, placement.block_size, is_verified=is_verified),
             self.counters,
         )
-        self._survey: BlockSurvey | None = BlockSurvey(inventory)
+        self._block_scan: BlockScan | None = BlockScan(inventory)
         self._scan_timer = IntervalTimer(clock, SCAN_INTERVAL_S)
         self._unsent_copies: list[BlockCopy] = []
         self._reroute_at: float | None = None
@@ -84,7 +84,7 @@ class ReplicaGroup:
     @property
     def is_adopted(self) -> bool:
         """Whether the blocks that earlier coordinators left are in `blocks`."""
-        return self._survey is None
+        return self._block_scan is None
 
     @property
     def outage(self) -> str | None:
@@ -193,8 +193,8 @@ class ReplicaGroup:
     def handle_tick(self) -> None:
         self.detector.handle_tick()
         self._update_health()
-        if self._survey:
-            self._adopt_blocks_when_ready(self._survey)
+        if self._block_scan:
+            self._adopt_blocks_when_ready(self._block_scan)
         elif self._scan_timer.restart_if_due():
             self.scheduler.resume_followers()
             self._repair_replicas()
@@ -239,16 +239,20 @@ class ReplicaGroup:
     # Routing
 
     def _update_health(self) -> None:
-        worker_ids, links = self.detector.update_verdicts()
-        verdicts = {self.replicas[i].name: self.detector.workers[i].verdict for i in worker_ids}
+        worker_ids, links = self.detector.update_health_states()
+        changed_states = {
+            self.replicas[i].name: self.detector.workers[i].health_state for i in worker_ids
+        }
         for link in links:
             sender, receiver = (self.replicas[worker_id].name for worker_id in link)
-            verdicts[f"the link from {sender} to {receiver}"] = self.detector.links[link].verdict
-        for subject, verdict in verdicts.items():
+            changed_states[f"the link from {sender} to {receiver}"] = self.detector.links[
+                link
+            ].health_state
+        for subject, health_state in changed_states.items():
             self.counters["health_changes"] += 1
-            cause = f": it {verdict.reason}" if verdict.reason else ""
-            logger.info("%s is %s%s", subject, verdict.health.name.lower(), cause)
-        if verdicts:
+            cause = f": it {health_state.reason}" if health_state.reason else ""
+            logger.info("%s is %s%s", subject, health_state.health.name.lower(), cause)
+        if changed_states:
             self._update_routes()
 
     def _update_routes(self, delay_s: float = 0.0) -> None:
@@ -262,8 +266,8 @@ class ReplicaGroup:
     # KV
 
     def _start_inventory(self, worker_id: int, headers: list[BlockHeader]) -> None:
-        if self._survey:
-            self._survey.add_headers(headers)
+        if self._block_scan:
+            self._block_scan.add_headers(headers)
         self._inventory.reset_worker(worker_id)
         self.replicas[worker_id].has_inventory = True
         self._update_routes()
@@ -274,14 +278,14 @@ class ReplicaGroup:
         if self.is_adopted and (stale_blocks := self._inventory.list_stale_blocks(worker_id)):
             self._effects.send_to_worker(worker_id, DropBlocks(stale_blocks))
 
-    def _adopt_blocks_when_ready(self, survey: BlockSurvey) -> None:
-        if survey.is_finished(
+    def _adopt_blocks_when_ready(self, block_scan: BlockScan) -> None:
+        if block_scan.is_finished(
             self._clock.now,
             has_route=not self.outage,
             has_all_inventories=self.replicas.has_all_inventories,
         ):
-            self._survey = None
-            chain_lengths = self.blocks.adopt_blocks(survey.headers.values())
+            self._block_scan = None
+            chain_lengths = self.blocks.adopt_blocks(block_scan.headers.values())
             self._effects.send_to_coordinator(BlocksAdopted(chain_lengths))
 
     def _repair_replicas(self) -> None:

@@ -27,9 +27,9 @@ def _find_degradations(group: ReplicaGroup) -> Iterator[str]:
     if rebuilding_count := group.count_rebuilding_sequences():
         yield f"the KV of {rebuilding_count} sessions is being rebuilt"
     for link, state in group.detector.links.items():
-        if state.verdict.health:
+        if state.health_state.health:
             sender, receiver = (group.replicas[worker_id].name for worker_id in link)
-            yield f"the link from {sender} to {receiver} {state.verdict.reason}"
+            yield f"the link from {sender} to {receiver} {state.health_state.reason}"
 
 
 def _describe_replica(group: ReplicaGroup, members: GroupMembers, worker_id: int) -> ReplicaStatus:
@@ -51,11 +51,14 @@ def _describe_replica(group: ReplicaGroup, members: GroupMembers, worker_id: int
 
 
 def _get_state(group: ReplicaGroup, worker_id: int) -> tuple[WorkerState, str]:
-    verdict = group.detector.workers[worker_id].verdict
+    health_state = group.detector.workers[worker_id].health_state
     replica = group.replicas[worker_id]
     # A download saturates the worker's link, so its replies are often late. It has no steps yet.
-    if not replica.has_weights and verdict.health < Health.DOWN:
+    if not replica.has_weights and health_state.health < Health.DOWN:
         return "loading", ""
-    if verdict.health:
-        return "down" if verdict.health == Health.DOWN else "suspect", f"it {verdict.reason}"
+    if health_state.health:
+        return (
+            "down" if health_state.health == Health.DOWN else "suspect",
+            f"it {health_state.reason}",
+        )
     return "restoring" if replica.is_restoring else "healthy", ""

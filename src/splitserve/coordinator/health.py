@@ -4,9 +4,9 @@ import math
 from dataclasses import dataclass, field
 from enum import IntEnum
 
-MIN_PROBATION_S = 0.5
-MAX_PROBATION_S = 8.0
-RELAPSE_WINDOW_S = 2.0
+MIN_HOLD_DOWN_S = 0.5
+MAX_HOLD_DOWN_S = 8.0
+FLAP_WINDOW_S = 2.0
 STALL_TIMEOUT_S = 0.3
 DOWN_TIMEOUT_S = 2.0
 JITTER_HALF_LIFE_S = 5.0
@@ -19,7 +19,7 @@ class Health(IntEnum):
     DOWN = 3  # Not routed to.
 
 
-def judge_delay(delay_s: float, timeout_s: float) -> Health:
+def classify_delay(delay_s: float, timeout_s: float) -> Health:
     if delay_s > DOWN_TIMEOUT_S:
         return Health.DOWN
     if delay_s > timeout_s + STALL_TIMEOUT_S:
@@ -28,25 +28,25 @@ def judge_delay(delay_s: float, timeout_s: float) -> Health:
 
 
 @dataclass(slots=True)
-class Verdict:
-    """A health that worsens at once on evidence, and recovers after a probation without any."""
+class HealthState:
+    """A health that worsens at once, and recovers after a hold-down time without a symptom."""
 
     health: Health = Health.HEALTHY
     reason: str = ""
-    _probation_s: float = MIN_PROBATION_S
-    _probation_ends_at: float = -math.inf
+    _hold_down_s: float = MIN_HOLD_DOWN_S
+    _hold_down_ends_at: float = -math.inf
 
     def update_health(self, now: float, evidence: Health, reason: str) -> bool:
         """Return whether the health changed."""
         previous = self.health
         if evidence > Health.HEALTHY:
             if previous == Health.HEALTHY:
-                is_relapse = now - self._probation_ends_at < RELAPSE_WINDOW_S
-                doubled_s = min(2 * self._probation_s, MAX_PROBATION_S)
-                self._probation_s = doubled_s if is_relapse else MIN_PROBATION_S
+                is_flapping = now - self._hold_down_ends_at < FLAP_WINDOW_S
+                doubled_s = min(2 * self._hold_down_s, MAX_HOLD_DOWN_S)
+                self._hold_down_s = doubled_s if is_flapping else MIN_HOLD_DOWN_S
             self.health, self.reason = evidence, reason
-            self._probation_ends_at = now + self._probation_s
-        elif now < self._probation_ends_at:
+            self._hold_down_ends_at = now + self._hold_down_s
+        elif now < self._hold_down_ends_at:
             self.health = Health.SUSPECT
         else:
             self.health, self.reason = Health.HEALTHY, ""
@@ -96,7 +96,7 @@ class RoundTripEstimate:
 @dataclass(slots=True)
 class WorkerHealth:
     shard: int
-    verdict: Verdict = field(default_factory=Verdict)
+    health_state: HealthState = field(default_factory=HealthState)
     round_trip: RoundTripEstimate = field(default_factory=RoundTripEstimate)
     step_time: DurationEstimate = field(default_factory=DurationEstimate)
     device_evidence: Health = Health.HEALTHY  # From the latest report.
@@ -115,6 +115,6 @@ class WorkerHealth:
 class LinkHealth:
     """Kept from a step's loss on a directed link until probes have crossed it for a while."""
 
-    heard_at: float
+    last_seen_at: float
     is_confirmed: bool = False  # A probe has arrived since the loss.
-    verdict: Verdict = field(default_factory=Verdict)
+    health_state: HealthState = field(default_factory=HealthState)

@@ -85,7 +85,8 @@ class ReplicaSet(dict[int, Replica]):
         shards = range(self._topology.shard_count)
         stages = [list(map(create_candidate, self.list_servers(shard))) for shard in shards]
         link_costs = {
-            link: HEALTH_COSTS[state.verdict.health] for link, state in self._detector.links.items()
+            link: HEALTH_COSTS[state.health_state.health]
+            for link, state in self._detector.links.items()
         }
         return Router(stages, link_costs, self._topology.copy_count)
 

@@ -121,7 +121,7 @@ class Scheduler:
                 yield route[0], chained
 
     def complete_step(self, result: StepResult) -> Iterator[tuple[Sequence, Output]]:
-        """Yield the outputs that are still awaited when they are reached: a twin may be first."""
+        """Yield the outputs that are still awaited when they are reached: a mirror may be first."""
         step = self.steps[result.step_id]
         outputs = step.decode_outputs(result)
         del self.steps[result.step_id]
@@ -202,7 +202,7 @@ class Scheduler:
                 and cursor.sequence is not sequence
                 and cursor.sequence.blocks[depth : depth + 1] == [block]
                 # Mirrored sequences could otherwise wait for each other.
-                and not any(twin.leader for twin in self.cursors[cursor.sequence].values())
+                and not any(other.leader for other in self.cursors[cursor.sequence].values())
             ):
                 return cursor
         return None

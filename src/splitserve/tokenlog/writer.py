@@ -49,24 +49,24 @@ MAX_CLEANUP_OPERATION_COUNT = 48
 OPERATIONS_PER_REMOVAL = 3
 # If the previous transaction had no cleanup, most of its share goes to entries and checkpoints.
 # A transaction must checkpoint about twice the sessions that it opens, or batch records pile up.
-LENT_ENTRY_OPERATION_COUNT = 22
-LENT_CHECKPOINT_COUNT = 10
+EXTRA_ENTRY_OPERATION_COUNT = 22
+EXTRA_CHECKPOINT_COUNT = 10
 
 
 class Batch(FencedTransaction):
     """A transaction, with what the writer must record once it has committed."""
 
-    def __init__(self, keys: KeySpace, previous: LeaderRecord, is_lending: bool) -> None:
+    def __init__(self, keys: KeySpace, previous: LeaderRecord, is_cleanup_idle: bool) -> None:
         leader = msgspec.structs.replace(previous, sequence=previous.sequence + 1)
         super().__init__(keys.leader, previous, leader)
         self.max_entry_operation_count = MAX_ENTRY_OPERATION_COUNT
         self.max_checkpoint_count = MAX_CHECKPOINT_COUNT
         self.max_cleanup_operation_count = MAX_CLEANUP_OPERATION_COUNT
-        if is_lending:
-            self.max_entry_operation_count += LENT_ENTRY_OPERATION_COUNT
-            self.max_checkpoint_count += LENT_CHECKPOINT_COUNT
+        if is_cleanup_idle:
+            self.max_entry_operation_count += EXTRA_ENTRY_OPERATION_COUNT
+            self.max_checkpoint_count += EXTRA_CHECKPOINT_COUNT
             self.max_cleanup_operation_count -= (
-                LENT_ENTRY_OPERATION_COUNT + 2 * LENT_CHECKPOINT_COUNT
+                EXTRA_ENTRY_OPERATION_COUNT + 2 * EXTRA_CHECKPOINT_COUNT
             )
         self.entry_count = 0
         self.tokens = TokensAppended([], [], [])
@@ -123,7 +123,7 @@ class LogWriter:
 
     def create_batch(self) -> Batch:
         """Return an empty batch, which is a heartbeat."""
-        return Batch(self._keys, self._leader, is_lending=not self._had_cleanup)
+        return Batch(self._keys, self._leader, is_cleanup_idle=not self._had_cleanup)
 
     def fill_batch(self, batch: Batch, now: float, is_loaded: Callable[[int], bool]) -> None:
         while self.queue and batch.has_capacity() and self._add_entry(batch, self.queue[0], now):

@@ -132,7 +132,7 @@ class WorkerServer:
         elif isinstance(message, PeerMessage):
             origin = Origin(envelope.incarnation, envelope.epoch)
             self._core.handle_peer_message(message, origin, time.monotonic())
-        else:  # A superseded coordinator reconnects, and its `Hello` is judged again.
+        else:  # A superseded coordinator reconnects, and its `Hello` is checked again.
             connection.close(f"unexpected one-way {type(message).__name__}")
 
     def handle_close(self, connection: Connection) -> None:
