@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from splitserve import rpc
 from splitserve.cli.main import main
-from splitserve.rpc.connection import Connection, RemoteError
+from splitserve.rpc.connection import RemoteError
 from splitserve.rpc.frame import FrameKind, encode_frame
 from splitserve.rpc.worker_messages import Hello, Poll, SetTensor, Step, StepResult
 from splitserve.tensor.cpu import CpuDevice
@@ -98,10 +98,11 @@ def replay_stale_results(trigger_file):
 
 def reset_connection_mid_reply(trigger_file):
     """Consume `trigger_file`, and close the connection before the last byte of a result."""
-    send_message = Connection.send_message
+    send_message = WorkerServer.send_to_coordinator
 
-    def send_or_reset(connection, message):
-        if isinstance(message, StepResult) and trigger_file.exists():
+    def send_or_reset(server, message):
+        connection = server._scheduler
+        if connection and isinstance(message, StepResult) and trigger_file.exists():
             trigger_file.unlink()
             sender, body = connection._sender, msgspec.msgpack.encode(message)
             frame = encode_frame(FrameKind.MESSAGE, sender.epoch, sender.incarnation, 0, body)
@@ -109,9 +110,9 @@ def reset_connection_mid_reply(trigger_file):
             asyncio.get_running_loop().call_later(0.01, connection.close)
             connection._send_frame = lambda *arguments: None
         else:
-            send_message(connection, message)
+            send_message(server, message)
 
-    Connection.send_message = send_or_reset
+    WorkerServer.send_to_coordinator = send_or_reset
 
 
 def send_stale_peer_data(trigger_file):

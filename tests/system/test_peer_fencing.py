@@ -96,7 +96,8 @@ def test_altered_activations_are_used_only_without_fencing(
 def test_altered_kv_is_used_only_without_fencing(
     create_cluster, tmp_path, reserve_port, has_fencing
 ):
-    cluster = create_cluster("--shards=1", LONG_EVICTION_TIMEOUT)
+    # A suspected sender's sessions would move to the receiver, which would compute the KV itself.
+    cluster = create_cluster("--shards=1", "--fixed-deadline=2000", LONG_EVICTION_TIMEOUT)
     scenario = FencingScenario(cluster, tmp_path, reserve_port, has_fencing)
     with scenario.run_load() as load:
         scenario.withhold_messages("KvAppend")
