@@ -1,18 +1,97 @@
 # Ten groups on separate machines
 
-One service of 120 workers served 2,000 `long-context` sessions. Each figure is one observation on
-virtual machines whose speeds vary.
+One service of 120 workers served 2,000 sessions, in two runs on different virtual machines. The code, the
+MTU and the selection of machines all changed in between, so **the columns do not isolate any one change.**
 
-| Target | Result | |
-|---|---|---|
-| A median of 20 tokens/s per session | 17.4. One group alone had 19.1 and 17.6 | **Missed** |
-| 90% of ten times one group's total | 90.3% of the faster single group, and 97% of the slower. Two earlier runs had 85 and 88% of the faster | Marginal |
-| Worker faults stall for under 1 s (goal: 300 ms) | 451 ms; up to 2.06 s for a client that reconnected | Met for faults; goal missed |
-| A takeover within 5 s | 5.53, 4.71 and 5.66 s | **Missed** in two of three |
-| A cold start of 120 workers in twice the time of 12 | 153 and 108 s from the placement | Met |
-| Every token is checked | All 17,550,788 tokens of the eleven measured runs equal the reference | Met |
+| Target | Second run | | First run |
+|---|---|---|---|
+| A median of 20 tokens/s per session | 17.9, 18.6 and 18.6. One group alone had 19.4 to 19.8 | **Missed** | 17.4, 16.1 and 17.0. One group alone had 19.1 and 17.6. **Missed** |
+| 90% of ten times one group's total | 92.3% over three minutes: **89.9**, 93.1 and 93.8% | Met narrowly | 90.3, **85 and 88%** of the faster single group; at best 97% of the slower |
+| Worker faults stall for under 1 s (goal: 300 ms) | 562 ms with 2,000 clients; 367 ms for one that reconnected | Met; **goal missed** | 451 ms with 1,000 clients; **2.06 s** for one that reconnected |
+| A takeover within 5 s | 2.09, 2.41 and 2.28 s | Met | **5.53**, 4.71 and **5.66 s** |
+| A cold start of 120 workers in twice the time of 12 | Not repeated with the caps | | 153 and 108 s from the placement |
+| Every token equals the reference | All 18,814,824 of the five loads | Met | All 17,550,788 of the eleven loads |
 
-## Method
+## Second run
+
+### Method
+
+Commit 14cc3a5 with its defaults. The set-up is that of the first run below, including clients on loopback, except:
+
+- The MTU was 1,500 instead of 60,000; [vm-token-time.md](vm-token-time.md) says why.
+- **The machines were selected** before any load: the best 120 of 165 for the workers, 4 of 8 for the
+  coordinators and gateways, and 3 of 4 for the log nodes, which had 3 cores. A machine's score was the sum of its
+  share of the round trips to 24 others, its timer lateness and the time of a 1 ms computation.
+- Workers were assigned without regard to their score, except that the group which later ran alone was
+  drawn to match the mean of all 120.
+- The cold start (29 s from the placement) and the preload (100 s) preceded the caps. Each load ran once.
+
+| Workers' machines | Median round trip, ms: least, median, most | Most stolen cores | Mean score, ms |
+|---|---|--:|--:|
+| The 120 kept | 1.7, 2.2, 2.6 | 0.05 | 2.36 |
+| The single group's 12 | 1.8, 2.1, 2.5 | 0.03 | 2.36 |
+| The 45 discarded | 2.0, 2.6, 4.7 | 0.43 | 3.26 |
+
+### Throughput
+
+| Groups | Sessions | Tokens/s | Median per session | Longest gap, ms | After a worker kill, ms | Main process | Group processes | Gateways | Log leader | Median worker |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 200 | 3,896, 3,845, 3,885 | 19.8, 19.4, 19.7 | 197 | 121 | 0.28 | 0.40 | 0.32 | 0.45 | 0.81 |
+| 2 | 400 | 7,443 | 18.6 | 198 | 181 | 0.29 | 0.68 | 0.55 | 0.36 | 0.77 |
+| 5 | 1,000 | 18,540 | 19.0 | 332 | 153 | 0.50 | 2.10 | 0.73 | 0.42 | 0.81 |
+| 10 | 2,000 | 34,832, 36,092, 36,363 | 17.9, 18.6, 18.6 | 295 | | 0.58 | 3.31 | 1.47 | 0.59 | 0.78 |
+
+Each rate is one interval of 60 s without a fault, and the last five columns are CPU cores. A worker was
+then killed, and its column is the longest gap of the last 15 s. Two and five groups ran at the same time
+on disjoint subsets of the 120 workers, and one group alone on twelve of average speed.
+Each of these had one coordinator and a log of its own, on the same three machines.
+
+**The guess that selected machines would reach 20 tokens/s was wrong.** One group had about 19.8 on unselected
+ones too. A measurement of 15 s predicted the hosts badly: under load, they stole over 0.2 cores from a tenth
+of the kept workers, and 0.73 from the worst. The coordinator's host stole 0.95, 0.43 and 0.18 cores in the three
+intervals, which may explain the slow first one. Two groups were no faster per session than ten, so these figures
+cannot separate the cost of size from the differences between machines.
+
+### Worker faults
+
+`skewed` with 2,000 clients, of which about 1,250 had a turn open, for 310 s: 16,871 tokens/s, a median of 14.2 per
+session, no refusal and no failed turn. The 30 faults followed the first run's schedule.
+
+| Gaps, including the ramp-up and the drain | Count | Median, ms | p99 | Longest | Over 300 ms |
+|---|--:|--:|--:|--:|--:|
+| In a connected stream | 5,515,989 | 70 | 147 | 562 | 192 |
+| Across a client's own [reconnection](reconnections.md) | 3,650 | 147 | 251 | 367 | 9 |
+
+The five gaps above 400 ms each hit one stream, and the two longest preceded the first fault. Their cause was not
+traced, nor why 252 of the 35,949 turns reported a pause. A conversation's first token took a median of 0.77 s, 21 s
+at p99 and at most 46 s; no document was cached at the start.
+
+**Healthy links were often suspected.** The detector reported 646 times that a link loses steps, typically for
+0.6 s, and 1.7% of the steps were repeated. Three minutes of `long-context` without a fault had 31 such reports, and
+200 about workers. An untested guess: a prefill step's transmission at 40 Mbit/s outlasts the timeout for a lost step.
+
+### Takeovers at 2,000 sessions
+
+They were 30 s apart, directly after the three intervals. [takeover.md](takeover.md) has the changes since the first run.
+
+| Fault | Election | All groups adopted | Stall: shortest | Median | Longest |
+|---|--:|--:|--:|--:|--:|
+| SIGKILL | 0.74 s | 1.5 s | 1.61 s | 1.83 s | 2.09 s |
+| SIGSTOP | 0.76 s | 1.7 s | 1.70 s | 2.06 s | 2.41 s |
+| SIGKILL | 0.75 s | 1.7 s | 1.37 s | 1.94 s | 2.28 s |
+
+No request was refused, and a new turn's first token took at most 3.9 s.
+
+### The next bottleneck
+
+It is still the coordinator's machine, which used 5.1 of 8 cores: 3.3 for the group processes, 0.6 for the main
+process, and most of the rest for the tunnels. [hundred-groups.md](hundred-groups.md) simulates what 1,200 workers would need.
+
+## First run
+
+Each figure is one observation. The MTU was 60,000 bytes.
+
+### Method
 
 - Each worker had a machine with 3 cores, a cap of 40 Mbit/s each way, and the options of the `roverlake`
   profile. Three log nodes had 4 cores each, and two coordinators 8. AMD EPYC, mutual TLS.
@@ -25,7 +104,7 @@ virtual machines whose speeds vary.
   and its history was not checked; every later run repeated its requests.
 - The workers' machines compared the tokens between the measured periods, with `--check --part I/120`.
 
-## Throughput
+### Throughput
 
 | Groups | Sessions | Tokens/s | Median per session | Longest gap, ms | Main process | Group processes | Gateways | Log leader | Median worker |
 |--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
@@ -49,7 +128,7 @@ Five intervals at ten groups without a fault show how much the machines vary:
 | 2 | 64 | 33,289 | 17.0 | 216 | With both rejected changes below |
 | 3 | 60 | 34,049 | 17.4 | 278 | The default depth and detector; the figures above |
 
-## Worker faults
+### Worker faults
 
 `skewed` with 1,000 sessions, for 310 s: 9,597 tokens/s, a median of 17.3 per session, no refusal and no
 failed turn. Every 10 s, a fault hit a random worker of another shard. There were five each of a kill
@@ -63,7 +142,7 @@ that had to recompute it. An answer that has begun now goes where most of it is 
 With that change, five groups and 500 sessions ran for 50 s without faults, and the longest gap after a
 reconnection was 0.38 s. That run is too short to prove the cause, but [a model](reconnections.md) confirmed it.
 
-## Takeovers at 2,000 sessions
+### Takeovers at 2,000 sessions
 
 | Fault | Election | All inventories | Stall: shortest | Median | Longest |
 |---|--:|--:|--:|--:|--:|
@@ -76,7 +155,7 @@ No request was refused. A new turn's first token took up to 9.4, 5.2 and 5.6 s.
 
 Restarting the only coordinator of the five groups, after their measured period, stalled them for 8.7 s.
 
-## A hot document, and overload
+### A hot document, and overload
 
 Both ran on two groups, beside the other small clusters.
 
@@ -86,7 +165,7 @@ Both ran on two groups, beside the other small clusters.
   nine tenths of the clients got all 16,588 refusals. A follow-up turn's median first token took 17.9 s
   for it, and 0.34 s for the other key.
 
-## Changes to the main process
+### Changes to the main process
 
 `python -m benchmarks.coordinator run`, which then had stand-in groups, on idle 8-core machines. **The earlier gaps of 1 to 6 s came
 mostly from the busy host:** the unchanged code had 49,700 tokens/s with gaps of 0.2 s on five machines of six.
@@ -112,7 +191,7 @@ before, which may explain why their baseline is lower.
 128 batch records exceeded that, and the new leader retried forever. This may also be the unexamined stall
 in [group-processes.md](group-processes.md). Reads now bisect such a request.
 
-## Rejected
+### Rejected
 
 **Fewer steps in flight.** `benchmarks.scheduler_model` with 1.7 ms per message gave 20.1 instead of 19.5
 tokens/s if steps kept at least ten rows. The cluster did not confirm it. With 10 s per depth, the medians
@@ -124,7 +203,7 @@ twelve pauses was 129 ms either way. False suspicions were rarer than with full-
 group's first run, and 17 in a minute at ten groups. Several came in bursts that named whole groups at once,
 which points at the coordinator's machine. Under 0.1% of the steps were repeated.
 
-## The next bottleneck
+### The next bottleneck
 
 The rate per session is bound by latency: about 34 ms of a token's 52 are the profile's, and the rest
 is seven hops and their queues. The further 5 ms at ten groups were not traced. Every step passes through
