@@ -26,8 +26,33 @@ The reply deadline is the largest of 25 ms, twice the group's **median** peak ji
 latency. With a worker's own jitter, a slow worker would extend its own deadline. The core's clock
 advances at most 15 ms per event, so its own pauses accuse nobody.
 
-`--fixed-deadline` replaces that deadline with a constant. It has not been compared with the adaptive
-one on real processes.
+## Fixed against adaptive deadlines
+
+`python -m benchmarks.compare_settings --deadline 0 10 25 100 --host quiet noisy delayed`, on `roverlake`
+at full load. `noisy` adds 32 processes that are each busy half of the time, and `delayed` adds 1 to 5 ms to
+the links. One run each: 12 s and about 4,850 steps without a fault, two freezes and a crash. All 1,352,034
+tokens equalled the reference.
+
+| Host | Deadline | Tokens/s | Wasted steps | Wasted reroutes | Longest gap without a fault, ms | Freezes, ms | Crash, ms |
+|---|---|--:|--:|--:|--:|--:|--:|
+| quiet | adaptive | 26.3 | 0 | 0 | 63 | 152, 141 | 136 |
+| quiet | 10 ms | 26.5 | 0 | 0 | 63 | 131, 135 | 140 |
+| quiet | 25 ms | 26.5 | 0 | 0 | 64 | 151, 142 | 148 |
+| quiet | 100 ms | 26.6 | 0 | 0 | 68 | 220, 210 | 129 |
+| noisy | adaptive | 21.5 | 0 | 0 | 81 | 182, 162 | 165 |
+| noisy | 10 ms | 21.5 | 13 | 200 | 128 | 157, 143 | 149 |
+| noisy | 25 ms | 20.3 | 0 | 0 | 84 | 157, 153 | 140 |
+| noisy | 100 ms | 20.4 | 0 | 0 | 98 | 227, 265 | 138 |
+| delayed | adaptive | 18.5 | 0 | 0 | 90 | 171, 164 | 167 |
+| delayed | 10 ms | 18.6 | 0 | 0 | 88 | 159, 156 | 144 |
+| delayed | 25 ms | 18.8 | 0 | 0 | 79 | 162, 173 | 135 |
+| delayed | 100 ms | 18.8 | 0 | 0 | 82 | 244, 250 | 149 |
+
+A freeze's stall follows the deadline almost one to one; a crash closes its connections and needs none.
+10 ms saves 10 to 20 ms, but moved a lane needlessly within 12 s on the noisy host. 100 ms misses the goal
+of 200 ms. **On this profile a fixed 25 ms is as good as the adaptive deadline**, and 17 ms better on the
+noisy host. The adaptive one stays the default because it needs no tuning for a model whose steps are
+ten times as long. Runs of 12 s cannot show rare false suspicions.
 
 ## Wrong guesses
 
