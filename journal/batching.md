@@ -31,7 +31,8 @@ No fixed depth is best in every column, so the depth follows the busiest device'
 
 **The 95% target won in the model and failed on real processes.** The model has no jitter. With jitter
 no device reaches 95%, so the depth rose to about 14. Steps had 7 rows and spent over 20 ms of a 62 ms
-round in queues. The target became 85%, and the depth stays between 4/3 and 2 per shard.
+round in queues. The target became 85%, and the depth stayed between 4/3 and 2 per shard.
+[A real model](real-model.md) later lowered the minimum.
 
 ## With jitter in the model
 
