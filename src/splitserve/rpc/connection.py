@@ -29,7 +29,10 @@ MAX_WRITE_BUFFER_SIZE = 2 * MAX_BODY_SIZE
 TCP_TIMEOUT_S = 4
 VERSION_REPLY_LINGER_S = 0.1
 
-_TCP_OPTIONS = {
+_TCP_OPTIONS: dict[str, int | bytes] = {
+    # BBR paces each step, and periodically shrinks its window to four packets. Reno is the one
+    # algorithm that Linux always offers. See journal/vm-token-time.md.
+    "TCP_CONGESTION": b"reno",
     "TCP_NODELAY": 1,
     "TCP_KEEPIDLE": 1,
     "TCP_KEEPALIVE": 1,  # The macOS name of TCP_KEEPIDLE.
