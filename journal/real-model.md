@@ -126,3 +126,15 @@ Twice the peer is 273 tokens/s, or a 13-row step every 47.6 ms. The last shard's
 which at 92% utilization allows 247 tokens/s. A middle shard takes 37.7 ms, so equal shards would take
 39.5 ms and allow 303, less what the other processes take from the cores. That needs a split finer than a
 layer, such as an output head divided among the workers, which was not built.
+
+## Failover and memory
+
+With the 1.7B model, a freeze stalled for at most 3.96 token times, against a goal of four. With the 135M
+model, whose token time was 21 ms, one rough run gave 100 ms, or 4.7 token times.
+
+A long prompt causes gaps of up to eight token times. `TOKEN_BUDGET` is a fixed 32 rows, and a row costs far
+more here than in the `roverlake` profile. A budget derived from the step time was not built.
+
+In single rough runs, a worker's resident memory exceeded its weights by 183 to 206 MB with either model. The
+active coordinator held 201 MB after loading the 135M model, and 176 MB after the 1.7B model. On the AVX2
+host it held 153 to 496 MB with the 1.7B model; the cause of that spread was not investigated.
