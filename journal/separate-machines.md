@@ -6,8 +6,9 @@ no code with `splitserve bench` and use only HTTP and `splitserve reference`.
 
 **No token was wrong or lost. The rate and the 200 ms stall goal were missed, restoration was slow,
 and a coordinator takeover sometimes stalled streams for more than 2 s.** A
-[second](#second-check-commit-2dbb0d8), a [third](#third-check-commit-5af46fe) and a
-[fourth check](#fourth-check-commit-b71ae2b) cover later commits.
+[second](#second-check-commit-2dbb0d8), a [third](#third-check-commit-5af46fe), a
+[fourth](#fourth-check-commit-b71ae2b) and a [fifth check](#fifth-check-commit-ebc32c6) cover later
+commits.
 
 ## Set-up
 
@@ -302,3 +303,70 @@ not show that its memory levels off.
 | Commit at full load | Median 12 ms; 99th percentile 22 to 39 ms |
 | Longest commit with the etcd leader paused, killed | 676, 588 ms |
 | A killed member's rejoin | 5.9 to 6.2 s |
+
+## Fifth check (commit ebc32c6)
+
+This commit adds chained steps, more sampling fields, per-role credentials and a standby that prefetches
+sessions. The machine sizes were the same, but the MTU was 1,500 bytes instead of 60,000, and the
+network's stated minimum round trip was 4 ms. Each node ran from the cluster file with its own role's
+credentials. Prefill took 102 s, and the caps began after it. All faults hit one 20-minute run with 200
+unshared long contexts, and none was repeated.
+
+During the faults, about 45% of the turns used a random subset of the penalties, `min_p`, `logit_bias`
+(up to 1,024 ids) and `logprobs` (up to 20 alternatives). A fifth of the turns dropped their connection
+once, and returned on the other gateway after 0.25 s. Those gaps are not counted as stalls; they took up
+to 0.5 s, also in worker faults.
+
+**No token or log probability was wrong or lost. Six of ten worker faults missed the 200 ms goal, by up
+to 51 ms, and healthy links are suspected again. The healthy rate was 19.5 tokens/s in two intervals of
+45 and 60 s, and 18.7 in 25 s with the new fields and the disconnections.**
+
+| Promise | Result |
+|---|---|
+| P1 | Held. All 4,090,846 tokens of 10,417 sessions, their text and 767,687 log probability entries (one CRC-32 each) equal the reference. 3,883 sessions used a new field. The comparison detected a token and an entry altered as controls |
+| P2 | Held. None of 1,799 stored positions read before a resume was below the tokens received. All 9,153 streamed sessions replayed identically, log probabilities included |
+| P3 | Held: at most 251 ms, and no refusal. Follow-up turns' first tokens took up to 0.40 s |
+| P4 | No violation, on the same indirect evidence |
+| P5 | Held. Without a shard, streams paused after 1 s and refusals began 2 s later; without a quorum, after 2 and 5 s |
+| Takeover within 2 s | Held in five faults, and missed with a frozen group process. No connection broke and no request was refused |
+| Log leader fault within 1.5 s | Held in three faults |
+| Streams and access | Held. A chunk arrived at least every 1.01 s, and only gateways' power losses broke connections. Keys were isolated, and 253 deleted sessions stayed deleted |
+
+| Fault | Stall | Recovery |
+|---|---|---|
+| Last worker frozen for 5 s; first worker partitioned for 6 s | 208, 213 ms | Healthy 2, 5 s after the fault's end |
+| Worker's outbound, inbound traffic dropped | 231, 177 ms | 4 s |
+| One direction between two workers dropped | 183 ms | 1 s |
+| All traffic from the last shard to the first dropped | 112 ms | The state stayed `healthy` |
+| First worker killed; last worker's power loss | 174, 225 ms | 15, 13 s from the restart |
+| Last worker cut from the coordinators only for 20 s, and evicted | 207 ms | 8 s |
+| First worker's machine replaced | 251 ms, at a link suspicion during the restoration | 233 s from its start; 16.2 tokens/s meanwhile |
+| Active coordinator: partition, freeze, power loss | 1.51, 1.49, 1.54 s | |
+| Active coordinator cut from the workers | 1.71 s | |
+| Group process killed, frozen | 1.53, 2.73 s | The silence timeout is now 1.5 s |
+| Log leader: partition, freeze, power loss | 0.71, 0.70, 0.75 s | |
+| No quorum for 13 s | 13.8 s | |
+| Gateway power loss | 12.9 s | The recorder's read timeout is 12 s of it |
+| Both copies of the last shard lost power for 10 s | 21.6 s | Serving 5 s after the restart |
+| All 19 servers lost power for about 10 s | 27.2 s | Serving 9 s after the restart |
+
+Not checked: several groups, draining, Responses and `n`, a reconnection to a full group, the refusal of
+another role's certificate, and 30 minutes without a fault.
+
+### Defects observed at this commit
+
+1. **Links without an injected fault were suspected of losing steps 32 times in 22 minutes** (fourth
+   check: once in 30). Each made the state `degraded` for about 0.5 s. Outside any fault they coincided
+   with gaps of up to 245 ms, and with one of 388 ms just as all 200 first turns and the caps began. The
+   cause is unknown, and both the code and the MTU changed.
+   - Three occurred during prefill, without caps or chained steps.
+   - In two minutes with five of them, no worker had a TCP retransmission timeout or a fast retransmit.
+   - A 100 Hz UDP probe on the same link was over 25 ms late before only two of nine. Its one-way delays
+     include clock offsets, so this is weak evidence against the network.
+2. **A frozen group process still exceeds the 2 s takeover bound,** although its stall fell from 4.23 s.
+
+### Simulation
+
+At commit bb48753, shortly before this one, 800 new seeds passed with `stream`, and 70 with each of the
+five policies. The latter also ended with no step, cursor or held capacity left. They showed that first
+workers kept the token ids of chained steps after the sessions had expired, which commit 8da7900 addresses.
