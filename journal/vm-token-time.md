@@ -54,6 +54,28 @@ per token, ±0.4:
 
 The wake-up lead only makes the emulation more exact: no result leaves before its step time has passed.
 
+## Congestion control
+
+With an MTU of 1,500, healthy links were suspected of losing steps 646 times in five minutes at
+[ten groups](scale-run.md). A poll shares each queue with the step that it asks about, so the delay had to
+be within one connection. These kernels default to BBR, which paces packets, and every ten seconds
+shrinks its window to four of them. That was harmless while a packet held a whole step.
+
+One group on new machines, half of the workers with 2 cores. Total tokens/s in alternating windows; the
+tokens were not compared:
+
+| Reno is set | Window | BBR | Reno | Longest gaps, ms: BBR | Reno |
+|---|--:|---|---|---|---|
+| On the open connection (kept) | 30 s | 3,708, 3,448, 3,528 | 3,809, 3,592, 3,624 | 112, 213, 179 | 104, 135, 156 |
+| Before the handshake | 22 s | 3,525, 3,602, 3,690 | 3,603, 3,660, 3,737 | 194, 152, 132 | 132, 143, 126 |
+
+Reno won all six pairs, by 1 to 4%. In the first run, links were suspected three times under BBR and
+never under Reno, but six times under Reno during the uncapped preload. So BBR is at most part of the cause.
+
+Idle round trips suggested that setting it before the handshake would save another 0.5 ms per hop. Under
+load it did not, and it needed a custom socket factory. Reno has not been measured at ten groups or on
+1 Gbit/s links.
+
 ## What is left
 
 The machines' median round trips to the others ranged from 1.8 to 3.4 ms, and their hosts took up to 0.3
