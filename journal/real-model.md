@@ -107,7 +107,8 @@ A layer is a quarter of a shard, so moving one only moves the bottleneck. It als
 
 Three alternating rounds of 64 sessions with 256 decoded tokens, before the activations were prefetched,
 with every token checked: decode 399 tokens/s (390 to 416) against 201 (193 to 207), a ratio of 1.98, and
-prefill 853 (826 to 893) against 389 (381 to 405), a ratio of 2.19.
+prefill 853 (826 to 893) against 389 (381 to 405), a ratio of 2.19. With the final kernels, an idle host
+and 128 decoded tokens, decode was 388, 381 and 375 against 167, 196 and 170.
 
 On an otherwise idle virtual machine with only AVX2 (family 25), the old and the new commit alternated
 three times, with 128 decoded tokens:
