@@ -7,8 +7,8 @@ no code with `splitserve bench` and use only HTTP and `splitserve reference`.
 **No token was wrong or lost. The rate and the 200 ms stall goal were missed, restoration was slow,
 and a coordinator takeover sometimes stalled streams for more than 2 s.** A
 [second](#second-check-commit-2dbb0d8), a [third](#third-check-commit-5af46fe), a
-[fourth](#fourth-check-commit-b71ae2b) and a [fifth check](#fifth-check-commit-ebc32c6) cover later
-commits.
+[fourth](#fourth-check-commit-b71ae2b), a [fifth](#fifth-check-commit-ebc32c6) and a
+[sixth check](#sixth-check-commit-e3a3ee8) cover later commits.
 
 ## Set-up
 
@@ -370,3 +370,45 @@ another role's certificate, and 30 minutes without a fault.
 At commit bb48753, shortly before this one, 800 new seeds passed with `stream`, and 70 with each of the
 five policies. The latter also ended with no step, cursor or held capacity left. They showed that first
 workers kept the token ids of chained steps after the sessions had expired, which commit 8da7900 addresses.
+
+## Sixth check (commit e3a3ee8)
+
+The only source change is that RPC sockets use Reno instead of BBR, which `ss` confirmed on every worker.
+The set-up and the mixed load were the fifth check's, on new machines with a stated minimum round trip of
+3 ms. The load ran for 13 minutes, including 104 s of prefill. No fault was repeated.
+
+**No token or log probability was wrong or lost. False link suspicions fell from 1.5 to 0.3 per minute.
+Five of eight worker faults missed the 200 ms goal, by up to 61 ms. The healthy minute's 17.9 tokens/s
+missed the workload's minimum of 18.** The mixed load gave 18.0 in 25 s before the faults, and 19.8 in
+30 s after them. These three intervals had no suspicion and no gap above 124 ms. BBR did not run on these
+machines, so no difference from the fifth check can be attributed to Reno alone.
+
+| Promise | Result |
+|---|---|
+| P1 | Held. All 2,223,889 tokens of 5,832 sessions, their text and 437,394 log probability entries equal the reference. 2,200 sessions used the additional sampling fields |
+| P2 | Held. None of 1,169 stored positions was below the tokens received. All 5,091 streamed sessions replayed identically |
+| P3 | Held: at most 261 ms, and no refusal. Follow-up turns' first tokens took up to 0.42 s, and deliberate reconnections 0.52 s |
+| P4 | No violation, on the same indirect evidence |
+| P5 | Held. Without a shard, streams paused after 1 s and refusals began 2 s later; without a quorum, after 2 and 5 s |
+| Takeover within 2 s | Held in six faults, and **missed again with a frozen group process** |
+| Log leader fault within 1.5 s | Held in three faults |
+| Streams and access | Held. A chunk arrived at least every 1.01 s, and only gateways' power losses broke connections. Keys were isolated, and 148 deleted sessions stayed deleted |
+
+| Fault | Stall |
+|---|---|
+| Worker frozen for 5 s, partitioned for 6 s, killed, powered off | 210, 212, 186, 195 ms |
+| Worker's outbound, inbound traffic dropped; one direction between two workers | 261, 235, 196 ms |
+| Worker partitioned for 20 s, and evicted | 247 ms |
+| Active coordinator: partition, kill, freeze, power loss, cut from the workers | 1.70, 1.54, 1.53, 1.38, 1.83 s |
+| Group process killed, frozen | 1.47, 3.03 s |
+| Log leader: partition, freeze, power loss | 0.75, 0.73, 0.59 s |
+| No quorum for 13 s | 13.8 s |
+| Gateway power loss, including the recorder's read timeout of 12 s | 13.0 s |
+| Both copies of a shard, and all 19 servers, lost power for about 10 s | 21.5, 26.7 s |
+
+Four links without an injected fault were suspected, for about 0.5 s each: during prefill, during another
+worker's partition, during a KV rebuild, and 9 s after a takeover. So BBR was not the only cause. Running,
+reachable workers were suspected of answering late 21 times, 16 of them during prefill or a KV rebuild.
+
+Not checked: a replaced machine, the cut from the last shard to the first, a worker cut from the
+coordinators only, and everything that the fifth check omitted.
