@@ -3,6 +3,7 @@
 import os
 import random
 import struct
+import sys
 import tracemalloc
 from pathlib import Path
 
@@ -105,6 +106,8 @@ def test_blob_boundaries_do_not_change_the_buffers(write_model, monkeypatch, blo
 
 def test_memory_use_does_not_grow_with_the_weights(write_model, contents, monkeypatch):
     monkeypatch.setattr(weights, "MAX_BLOB_BYTES", 200_000)
+    # pathlib interns each name, and a resize of the interpreter's table would count as megabytes.
+    monkeypatch.setattr(sys, "intern", str)
 
     def measure_peak_bytes(ffn_size):
         tensors = {
