@@ -28,7 +28,7 @@ def network():
 
 
 def send_chained_step(network):
-    step = ChainedStep(create_chainable_step([5, 0]), 1, {0: 0})
+    step = ChainedStep(create_chainable_step([5, 0]), {1: {0: 0}})
     network.workers[0].send_command(step)
 
 
@@ -89,7 +89,7 @@ def test_unused_token_ids_expire(network):
 def test_route_of_one_worker_chains_to_itself():
     worker = FakeNetwork(1).workers[0]
     worker.send_command(create_chainable_step([5], route=(0,)))
-    worker.send_command(ChainedStep(create_chainable_step([5, 0], route=(0,)), 1, {0: 0}))
+    worker.send_command(ChainedStep(create_chainable_step([5, 0], route=(0,)), {1: {0: 0}}))
     worker.finish_runs()
     [token_id] = array("i", compute_reference([5])[0])
     assert [event.outputs for event in worker.events] == compute_reference([5, token_id])

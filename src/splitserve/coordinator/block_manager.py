@@ -59,10 +59,15 @@ class BlockManager:
 
     def extend_sequence(self, sequence: Sequence) -> None:
         """Assign a block position to the token that was just appended to `sequence`."""
-        if len(sequence.tokens) > len(sequence.blocks) * self._block_size:
+        token_count, capacity = len(sequence.tokens), len(sequence.blocks) * self._block_size
+        if token_count > capacity:
             self._append_block(sequence)
-        else:
+        elif sequence.blocks[-1].tokens:
             sequence.blocks[-1].tokens.append(sequence.tokens[-1])
+        else:
+            self._label_block(sequence.blocks[-1], sequence, len(sequence.blocks) - 1)
+        if token_count == capacity < sequence.max_length - 1:
+            self._append_block(sequence)  # A chained step needs it before its token is known.
 
     def release_sequence(self, sequence: Sequence) -> None:
         self._reserved_count -= sequence.count_max_blocks(self._block_size) - len(sequence.blocks)

@@ -57,6 +57,10 @@ class FailureDetector:
         self._margin_s = MAX_MARGIN_S
         self._poll_ids = itertools.count(1)
 
+    @property
+    def step_latency_s(self) -> float:
+        return self._latency.duration_s
+
     def get_health(self, worker_id: int) -> Health:
         worker = self.workers.get(worker_id)
         return worker.health_state.health if worker else Health.DOWN

@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -30,6 +31,7 @@ class GroupServer:
     def __init__(self, credentials: Credentials | None) -> None:
         self.endpoint = Endpoint(WorkerEvent | Done, credentials)
         self._links: dict[int, SchedulerLink] = {}
+        self._outgoing: defaultdict[Connection, list[ControlMessage]] = defaultdict(list)
         self._reserve = HeapReserve(GROUP_RESERVED_BYTES)
 
     async def run(self, coordinator_socket: socket.socket) -> None:
@@ -51,6 +53,9 @@ class GroupServer:
             return
         try:
             handler(*arguments, time.monotonic())
+            for connection, messages in self._outgoing.items():
+                connection.send_messages(messages)
+            self._outgoing.clear()
         except InvalidMessageError:
             raise
         except Exception as error:
@@ -83,7 +88,7 @@ class GroupServer:
 
     def send_to_worker(self, worker_id: int, message: ControlMessage) -> None:
         if connection := self._links[worker_id].connection:
-            connection.send_message(message)
+            self._outgoing[connection].append(message)
 
     def send_to_coordinator(self, message: GroupEvent) -> None:
         self._coordinator.send_message(message)

@@ -4,13 +4,14 @@ from __future__ import annotations
 
 import bisect
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import islice
 from typing import NamedTuple
 
 from splitserve.coordinator.interface import Route
 from splitserve.coordinator.sequence import Sequence
-from splitserve.rpc.worker_messages import ChainedStep, Step
+from splitserve.rpc.worker_messages import ChainedStep, Step, StepResult
 
 MAX_DECODE_ROWS = 8  # Up to this many rows, as after a failover, are never split or deferred.
 TOKEN_BUDGET = 32  # Rows per step while sequences decode.
@@ -42,24 +43,37 @@ class Cursor:
         return len(self.sequence.tokens) - self.scheduled_count
 
 
+class PendingOutput(NamedTuple):
+    """A token that a step in flight is going to yield."""
+
+    step_id: int
+    output_index: int
+
+
 class Chunk(NamedTuple):
     cursor: Cursor
     start: int
     end: int
     is_sampled: bool
-    output_index: int | None = None  # Set if its token is an output of the route's oldest step.
+    source: PendingOutput | None = None  # Set if its only token is not yet known.
 
 
 class Pipeline:
+    """Batches are formed a few results ahead, so that the workers need not wait for them.
+
+    An anticipated step counts as finished: it frees its slot, and its outputs queue as rows.
+    """
+
     def __init__(self, route: Route) -> None:
         self.route = route
         self.steps: dict[int, list[Chunk]] = {}  # In flight or chained, by id, oldest first.
-        # It follows the oldest step, and becomes a `Step` with that step's result.
-        self.chained_step: ChainedStep | Step | None = None
+        self.anticipated_step_ids: list[int] = []
+        self.chained_steps: list[ChainedStep] = []
         self.max_step_count = 1
         self.cursor_count = 0
+        self.penalized_count = 0  # Of the cursors. Their rows cannot be chained.
         self._prefill_count = 0
-        self._decode_queue: dict[Cursor, None] = {}
+        self._decode_queue: dict[Cursor, PendingOutput | None] = {}
         self._prefill_queue: list[Cursor] = []
 
     @property
@@ -69,6 +83,7 @@ class Pipeline:
     def add_cursor(self, cursor: Cursor) -> None:
         cursor.pipeline = self
         self.cursor_count += 1
+        self.penalized_count += cursor.sequence.has_penalties
         if cursor.is_prefilling:
             self._prefill_count += 1
             bisect.insort(self._prefill_queue, cursor, key=lambda cursor: cursor.priority)
@@ -78,69 +93,86 @@ class Pipeline:
     def remove_cursor(self, cursor: Cursor) -> None:
         cursor.pipeline = None
         self.cursor_count -= 1
+        self.penalized_count -= cursor.sequence.has_penalties
         if cursor.is_prefilling:
             self._prefill_count -= 1
             if cursor in self._prefill_queue:
                 self._prefill_queue.remove(cursor)
-        else:
-            self._decode_queue.pop(cursor, None)
+        self._decode_queue.pop(cursor, None)
 
     def queue_next_token(self, cursor: Cursor) -> None:
         self.remove_cursor(cursor)
         cursor.is_prefilling = cursor.pending_count > MAX_DECODE_ROWS
         self.add_cursor(cursor)
 
-    def find_chained_step(self, source_step_id: int) -> ChainedStep | None:
-        step = self.chained_step
-        if isinstance(step, ChainedStep) and step.source_step_id == source_step_id:
-            return step
-        return None
+    @property
+    def in_flight_count(self) -> int:
+        return len(self.steps) - len(self.chained_steps)
 
-    def can_issue_step(self) -> bool:
-        if self.chained_step and self._prefill_queue:
-            return False  # The step could overtake an earlier part of its prompt.
+    def can_take_batch(self) -> bool:
         has_work = bool(self._decode_queue or self._prefill_queue)
-        return has_work and len(self.steps) - bool(self.chained_step) < self.max_step_count
+        return has_work and len(self.steps) - len(self.anticipated_step_ids) < self.max_step_count
 
     def take_batch(self, token_budget: int) -> list[Chunk]:
         return self._add_prefill_chunks(self._take_decode_chunks(), token_budget)
 
-    def take_chained_batch(self, token_budget: int, block_size: int) -> list[Chunk]:
-        """Form the batch that the oldest step's result would release, before that result arrives.
+    def find_next_step(self) -> int | None:
+        """Return the id of the oldest step that is not anticipated."""
+        return next(islice(self.steps, len(self.anticipated_step_ids), None), None)
 
-        Return no chunks unless the batch would include one of that step's outputs.
-        """
-        if self.chained_step or not 0 < len(self.steps) <= self.max_step_count:
-            return []
-        queued_row_count = sum(cursor.pending_count for cursor in self._decode_queue)
-        free_count = min(
-            self._batch_size - len(self._decode_queue), MAX_STEP_ROWS - queued_row_count
-        )
-        outputs = (chunk for chunk in next(iter(self.steps.values())) if chunk.is_sampled)
-        chained = [
-            Chunk(cursor, end, end + 1, True, index)
+    def anticipate_step(self, step_id: int, block_size: int) -> bool:
+        """Return False, and change nothing, if none of the step's outputs can be chained."""
+        outputs = (chunk for chunk in self.steps[step_id] if chunk.is_sampled)
+        rows = {
+            cursor: PendingOutput(step_id, index)
             for index, (cursor, _, end, _, _) in enumerate(outputs)
             if cursor.pipeline is self and _can_chain(cursor.sequence, end, block_size)
-        ][: max(free_count, 0)]
-        for chunk in chained:
-            chunk.cursor.scheduled_count = chunk.end
-        return chained and self._add_prefill_chunks(
-            self._take_decode_chunks() + chained, token_budget
-        )
+        }
+        if rows:
+            self._decode_queue.update(rows)
+            self.anticipated_step_ids.append(step_id)
+        return bool(rows)
+
+    def chain_step(self, step: Step) -> ChainedStep:
+        """It waits for every anticipated step, so the parts of a prompt stay in order."""
+        sources: dict[int, dict[int, int]] = {step_id: {} for step_id in self.anticipated_step_ids}
+        row = 0
+        for _, start, end, _, source in self.steps[step.step_id]:
+            if source:
+                sources[source.step_id][row] = source.output_index
+            row += end - start
+        self.chained_steps.append(ChainedStep(step, sources))
+        return self.chained_steps[-1]
+
+    def apply_result(self, result: StepResult) -> None:
+        self.chained_steps = [chained.apply_result(result) for chained in self.chained_steps]
+
+    def take_chained_steps(self, predicate: Callable[[ChainedStep], bool]) -> list[Step]:
+        steps = [chained.step for chained in self.chained_steps if predicate(chained)]
+        self.chained_steps = [chained for chained in self.chained_steps if not predicate(chained)]
+        return steps
+
+    def remove_step(self, step_id: int) -> list[Chunk]:
+        if step_id in self.anticipated_step_ids:
+            self.anticipated_step_ids.remove(step_id)
+        return self.steps.pop(step_id)
 
     @property
     def _batch_size(self) -> int:
         """Batches are even: steps cannot overtake, so all move at the pace of the largest."""
-        return math.ceil(self.decode_count / self.max_step_count)
+        return max(math.ceil(self.decode_count / self.max_step_count), 1)
 
     def _take_decode_chunks(self) -> list[Chunk]:
         chunks, row_count = [], 0
-        for cursor in list(islice(self._decode_queue, self._batch_size)):
-            row_count += cursor.pending_count
+        for cursor, source in list(islice(self._decode_queue.items(), self._batch_size)):
+            start = cursor.scheduled_count
+            end = start + (1 if source else cursor.pending_count)
+            row_count += end - start
             if row_count > MAX_STEP_ROWS:
                 break
             del self._decode_queue[cursor]
-            chunks.append(_take_chunk(cursor, cursor.pending_count))
+            cursor.scheduled_count = end
+            chunks.append(Chunk(cursor, start, end, True, source))
         return chunks
 
     def _add_prefill_chunks(self, chunks: list[Chunk], token_budget: int) -> list[Chunk]:
@@ -163,7 +195,7 @@ def _can_chain(sequence: Sequence, position: int, block_size: int) -> bool:
     """Return whether the row at `position` can be described before its token is known."""
     return (
         len(sequence.tokens) == position < sequence.max_length - 1
-        and position % block_size > 0  # A block is allocated with its first token.
+        and position < len(sequence.blocks) * block_size
         and not sequence.has_penalties
     )
 

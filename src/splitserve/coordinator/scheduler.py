@@ -4,7 +4,6 @@ There is one rule: a sequence's next rows start at the lowest count of computed 
 route. Prefill, decode, failover and the rebuild of a lost shard all follow from it.
 """
 
-import itertools
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
@@ -17,7 +16,6 @@ from splitserve.coordinator.pipeline import (
     MAX_DECODE_ROWS,
     PREFILL_AGING_S,
     TOKEN_BUDGET,
-    Chunk,
     Cursor,
     Pipeline,
 )
@@ -29,6 +27,10 @@ from splitserve.coordinator.step_builder import IssuedStep, StepBuilder
 from splitserve.rpc.worker_messages import ChainedStep, Step, StepResult
 
 ROUTE_REVIEW_INTERVAL_S = 0.25
+# The workers run for this long without the coordinator, and a new row waits for as long.
+# See journal/chained-steps.md.
+LOOKAHEAD_S = 0.016
+MAX_LOOKAHEAD_SHARE = 0.4  # Of a route's steps in flight.
 
 
 class Scheduler:
@@ -111,14 +113,11 @@ class Scheduler:
         is_decoding = any(pipeline.decode_count for pipeline in self._pipelines.values())
         token_budget = TOKEN_BUDGET if is_decoding else IDLE_TOKEN_BUDGET
         for route, pipeline in self._pipelines.items():
-            if isinstance(step := pipeline.chained_step, Step):
-                pipeline.chained_step = None
+            for step in pipeline.take_chained_steps(lambda chained: not chained.sources):
                 yield route[0], self._start_step(pipeline, step)
-            while pipeline.can_issue_step():
-                step = self._add_step(pipeline, pipeline.take_batch(token_budget), epoch)
-                yield route[0], self._start_step(pipeline, step)
-            if chained := self._chain_step(pipeline, token_budget, epoch):
-                yield route[0], chained
+            while pipeline.can_take_batch() or self._anticipate_step(pipeline):
+                if pipeline.can_take_batch():
+                    yield route[0], self._add_step(pipeline, token_budget, epoch)
 
     def complete_step(self, result: StepResult) -> Iterator[tuple[Sequence, Output]]:
         """Yield the outputs that are still awaited when they are reached: a mirror may be first."""
@@ -126,8 +125,7 @@ class Scheduler:
         outputs = step.decode_outputs(result)
         del self.steps[result.step_id]
         self._retire_step(step.pipeline, result.step_id, has_result=True)
-        if chained := step.pipeline.find_chained_step(result.step_id):
-            step.pipeline.chained_step = chained.fill_inputs(result.outputs)
+        step.pipeline.apply_result(result)
         self._inventory.apply_step(step.message.route, step.message.segments)
         for (cursor, _, end, _, _), output in outputs:
             if cursor.sequence in self.cursors and end == len(cursor.sequence.tokens):
@@ -136,19 +134,15 @@ class Scheduler:
     def abandon_steps(self, step_ids: Iterable[int]) -> None:
         """Ignore these steps' results. Their sequences wait for `reroute_sequences`."""
         for step_id in step_ids:
-            pipeline = self.steps[step_id].pipeline
-            self._abandon_step(pipeline, step_id)
-            if chained := pipeline.find_chained_step(step_id):
-                pipeline.chained_step = None
-                self._abandon_step(pipeline, chained.step.step_id)
+            self._abandon_step(self.steps[step_id].pipeline, step_id)
 
     def abandon_worker(self, worker_id: int) -> None:
         """Abandon the steps that cross a worker, and issue no more on those routes."""
         self.abandon_steps([i for i, step in self.steps.items() if worker_id in step.message.route])
         for route, pipeline in self._pipelines.items():
-            if worker_id in route and isinstance(step := pipeline.chained_step, Step):
-                pipeline.chained_step = None
-                self._abandon_step(pipeline, step.step_id)
+            if worker_id in route:
+                for step in pipeline.take_chained_steps(lambda _: True):
+                    self._abandon_step(pipeline, step.step_id)
         for cursor in self.list_cursors():
             if cursor.pipeline and worker_id in cursor.pipeline.route:
                 self._detach_cursor(cursor)
@@ -222,23 +216,21 @@ class Scheduler:
             share = pipeline.cursor_count / max(1, *map(loads.__getitem__, route))
             pipeline.max_step_count = max(round(self._depth.value * share), 1)
 
-    def _chain_step(self, pipeline: Pipeline, token_budget: int, epoch: int) -> ChainedStep | None:
-        if not self._builder.is_chainable:
-            return None
-        chunks = pipeline.take_chained_batch(token_budget, self._inventory.block_size)
-        if not chunks:
-            return None
-        rows = itertools.accumulate((chunk.end - chunk.start for chunk in chunks), initial=0)
-        output_indices = {
-            row: chunk.output_index
-            for row, chunk in zip(rows, chunks, strict=False)
-            if chunk.output_index is not None
-        }
-        step = self._add_step(pipeline, chunks, epoch)
-        pipeline.chained_step = ChainedStep(step, next(iter(pipeline.steps)), output_indices)
-        return pipeline.chained_step
+    def _anticipate_step(self, pipeline: Pipeline) -> bool:
+        step_id = pipeline.find_next_step()
+        if step_id is None or (step := self.steps.get(step_id)) is None:
+            return False
+        share = LOOKAHEAD_S / max(self._detector.step_latency_s, LOOKAHEAD_S / MAX_LOOKAHEAD_SHARE)
+        # A row that cannot be chained waits behind every chained step.
+        max_count = 1 if pipeline.penalized_count else round(share * pipeline.in_flight_count)
+        return (
+            step.message.is_chainable
+            and len(pipeline.anticipated_step_ids) < max(max_count, 1)
+            and pipeline.anticipate_step(step_id, self._inventory.block_size)
+        )
 
-    def _add_step(self, pipeline: Pipeline, chunks: list[Chunk], epoch: int) -> Step:
+    def _add_step(self, pipeline: Pipeline, token_budget: int, epoch: int) -> Step | ChainedStep:
+        chunks = pipeline.take_batch(token_budget)
         step = self._builder.build_step(pipeline.route, chunks, epoch)
         row_count = sum(chunk.end - chunk.start for chunk in chunks)
         pipeline.steps[step.step_id] = chunks
@@ -246,7 +238,9 @@ class Scheduler:
         self._depth.record_step(row_count, len(step.sampling))
         self._counters["steps"] += 1
         self._counters["scheduled_tokens"] += row_count
-        return step
+        if pipeline.anticipated_step_ids:
+            return pipeline.chain_step(step)
+        return self._start_step(pipeline, step)
 
     def _start_step(self, pipeline: Pipeline, step: Step) -> Step:
         self.steps[step.step_id] = IssuedStep(step, pipeline, pipeline.steps[step.step_id])
@@ -254,7 +248,7 @@ class Scheduler:
         return step
 
     def _retire_step(self, pipeline: Pipeline, step_id: int, *, has_result: bool) -> list[Cursor]:
-        cursors = [chunk.cursor for chunk in pipeline.steps.pop(step_id)]
+        cursors = [chunk.cursor for chunk in pipeline.remove_step(step_id)]
         self._detector.untrack_step(step_id, has_result=has_result)
         if not has_result or any(not c.pipeline and c.sequence in self.cursors for c in cursors):
             self._counters["repeated_steps"] += 1  # Abandoned, or hedged on another route.
@@ -264,3 +258,5 @@ class Scheduler:
         self.steps.pop(step_id, None)
         for cursor in self._retire_step(pipeline, step_id, has_result=False):
             self._detach_cursor(cursor)
+        for step in pipeline.take_chained_steps(lambda chained: step_id in chained.sources):
+            self._abandon_step(pipeline, step.step_id)

@@ -42,16 +42,16 @@ class IssuedStep:
 class StepBuilder:
     def __init__(self, term: int, block_size: int, *, is_verified: bool) -> None:
         # A chained step would use a token before the routes have agreed on it.
-        self.is_chainable = not is_verified
+        self._is_chainable = not is_verified
         self._trace = b"" if is_verified else None
         self._block_size = block_size
         self._step_ids = generate_ids(term)
 
     def build_step(self, route: Route, chunks: list[Chunk], epoch: int) -> Step:
         headers, segments, sampling, inputs = [], [], [], array("i")
-        for cursor, position, end, is_sampled, output_index in chunks:
+        for cursor, position, end, is_sampled, source in chunks:
             sequence = cursor.sequence
-            inputs.extend(sequence.tokens[position:end] if output_index is None else (0,))
+            inputs.extend((0,) if source else sequence.tokens[position:end])
             if is_sampled:
                 is_long = sequence.has_long_sampling
                 sampling.append(encode_sampling_delta(cursor) if is_long else sequence.sampling)
@@ -73,5 +73,5 @@ class StepBuilder:
             sampling,
             inputs.tobytes(),
             self._trace,
-            self.is_chainable,
+            self._is_chainable,
         )

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import socket
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, Protocol, cast
 
 import msgspec
@@ -99,6 +99,10 @@ class Connection(asyncio.BufferedProtocol):
         """Send a one-way message, or drop it if the connection is closed."""
         self._send_frame(FrameKind.MESSAGE, 0, message)
 
+    def send_messages(self, messages: Iterable[Any]) -> None:
+        """Like `send_message`, with one system call for all of them."""
+        self._write_frames(b"".join(self._encode_frame(FrameKind.MESSAGE, 0, m) for m in messages))
+
     async def send_request(self, message: Any) -> Any:
         """Return the reply, or raise `RemoteError` or `ConnectionError`. Has no timeout."""
         reply = None
@@ -170,13 +174,17 @@ class Connection(asyncio.BufferedProtocol):
         self._closed.set()
 
     def _send_frame(self, kind: FrameKind, request_id: int, message: Any) -> None:
+        self._write_frames(self._encode_frame(kind, request_id, message))
+
+    def _encode_frame(self, kind: FrameKind, request_id: int, message: Any) -> bytes:
+        epoch, incarnation = self._sender.epoch, self._sender.incarnation
+        return encode_frame(kind, epoch, incarnation, request_id, _encode_body(message))
+
+    def _write_frames(self, data: bytes) -> None:
         # A failed transport is closing for one loop iteration before `connection_lost`.
         if not self.is_open or self._transport.is_closing():
             return
-        sender = self._sender
-        self._transport.write(
-            encode_frame(kind, sender.epoch, sender.incarnation, request_id, _encode_body(message))
-        )
+        self._transport.write(data)
         if self._transport.get_write_buffer_size() > MAX_WRITE_BUFFER_SIZE:
             self._close_with_warning(
                 f"write buffer exceeds {MAX_WRITE_BUFFER_SIZE} bytes: the peer is not reading"

@@ -220,24 +220,6 @@ class Step(Message):
     is_chainable: bool = False  # The last worker sends the token ids to the first one too.
 
 
-class ChainedStep(Message):
-    """A step whose inputs include the outputs of a source step, of the same route and epoch.
-
-    The first worker starts it when the last worker sends those outputs. This is only a hint: the
-    coordinator also sends the complete step, and the worker runs whichever is ready first.
-    """
-
-    step: Step
-    source_step_id: int
-    output_indices: dict[int, int]  # Of the source step, by row of `step`.
-
-    def fill_inputs(self, source_outputs: bytes) -> Step:
-        inputs, token_ids = array("i", self.step.inputs), array("i", source_outputs)
-        for row, output_index in self.output_indices.items():
-            inputs[row] = token_ids[output_index]
-        return msgspec.structs.replace(self.step, inputs=inputs.tobytes())
-
-
 class StepResult(Message, omit_defaults=True):
     """From the last worker of the route."""
 
@@ -246,6 +228,30 @@ class StepResult(Message, omit_defaults=True):
     outputs: bytes  # One int32 token id per sampled segment.
     trace: bytes | None = None  # Digests, as [hop][output], if the step had a trace.
     logprobs: bytes | None = None  # Of the sampled segments that request them, concatenated.
+
+
+class ChainedStep(Message):
+    """A step that waits for the outputs of earlier steps of the same route and epoch.
+
+    The first worker starts it when the last worker has sent them all. This is only a hint: the
+    coordinator also sends the complete step, and the worker runs whichever is ready first.
+    """
+
+    step: Step
+    # By the id of each awaited step: the index of its output that a row of `step` takes as input.
+    sources: dict[int, dict[int, int]]
+
+    def apply_result(self, result: StepResult) -> "ChainedStep":
+        """Return the step with the inputs that `result` provides, and without that source."""
+        if result.step_id not in self.sources:
+            return self
+        step, sources = self.step, self.sources.copy()
+        if output_indices := sources.pop(result.step_id):
+            inputs, token_ids = array("i", step.inputs), array("i", result.outputs)
+            for row, output_index in output_indices.items():
+                inputs[row] = token_ids[output_index]
+            step = msgspec.structs.replace(step, inputs=inputs.tobytes())
+        return ChainedStep(step, sources)
 
 
 class StepRejected(Message):

@@ -1,11 +1,12 @@
-"""Joins each `ChainedStep` with its source step's outputs, which may arrive in either order."""
+"""Joins each `ChainedStep` with the results of its sources, which may arrive before or after it."""
 
 import contextlib
+from functools import reduce
 from typing import TypeVar
 
 from splitserve.rpc.worker_messages import ChainedStep, Step, StepResult
 
-# An entry is needed for about one step time. Losing one delays a step, or runs it twice.
+# An entry is needed for a few step times. Losing one delays a step, or runs it twice.
 MAX_ENTRIES = 64
 DISCARD_INTERVAL_S = 5.0  # Entries hold token ids, which must not outlive their session for long.
 
@@ -14,30 +15,29 @@ _Value = TypeVar("_Value")
 
 
 class ChainedSteps:
-    """Each `add_` method returns the step to start now, if any."""
-
     def __init__(self) -> None:
-        self._steps_by_source: dict[_StepKey, ChainedStep] = {}
-        self._outputs: dict[_StepKey, bytes] = {}
+        self._waiting: dict[_StepKey, ChainedStep] = {}
+        self._results: dict[_StepKey, StepResult] = {}
         self._started: dict[_StepKey, None] = {}
         self._discard_at = 0.0
 
-    def add_chained_step(self, chained: ChainedStep) -> Step | None:
-        source = chained.step.route[-1], chained.step.epoch, chained.source_step_id
-        _insert_entry(self._steps_by_source, source, chained)
-        return self._join_outputs(source)
+    def add_chained_step(self, chained: ChainedStep) -> list[Step]:
+        """Return the steps to start now, in order."""
+        _insert_entry(self._waiting, _get_key(chained.step), chained)
+        return self._take_ready_steps([chained])
 
-    def add_result(self, result: StepResult, sender_id: int) -> Step | None:
-        source = sender_id, result.epoch, result.step_id
-        _insert_entry(self._outputs, source, result.outputs)
-        return self._join_outputs(source)
+    def add_result(self, result: StepResult, sender_id: int) -> list[Step]:
+        """Return the steps to start now, in order."""
+        _insert_entry(self._results, (sender_id, result.epoch, result.step_id), result)
+        return self._take_ready_steps(list(self._waiting.values()))
 
-    def add_complete_step(self, step: Step) -> Step | None:
-        key = step.route[-1], step.epoch, step.step_id
-        if key in self._started:
-            return None
+    def claim_step(self, step: Step) -> bool:
+        """Record that a complete step starts. Return False if it has started before."""
+        key = _get_key(step)
+        self._waiting.pop(key, None)
+        is_new = key not in self._started
         _insert_entry(self._started, key, None)
-        return step
+        return is_new
 
     def handle_tick(self, now: float) -> None:
         if now >= self._discard_at:
@@ -45,16 +45,24 @@ class ChainedSteps:
             self.discard_inputs()
 
     def discard_inputs(self) -> None:
-        self._steps_by_source.clear()
-        self._outputs.clear()
+        self._waiting.clear()
+        self._results.clear()
 
-    def _join_outputs(self, source: _StepKey) -> Step | None:
-        if source in self._steps_by_source and source in self._outputs:
-            chained, outputs = self._steps_by_source.pop(source), self._outputs.pop(source)
-            # If the two do not fit, the complete step follows or the coordinator retries.
-            with contextlib.suppress(IndexError, ValueError):
-                return self.add_complete_step(chained.fill_inputs(outputs))
-        return None
+    def _take_ready_steps(self, candidates: list[ChainedStep]) -> list[Step]:
+        steps = []
+        for chained in candidates:
+            last_worker_id, epoch, _ = _get_key(chained.step)
+            keys = [(last_worker_id, epoch, step_id) for step_id in chained.sources]
+            if all(map(self._results.__contains__, keys)):
+                # If a result does not fit, the complete step follows or the coordinator retries.
+                with contextlib.suppress(IndexError, ValueError):
+                    results = map(self._results.__getitem__, keys)
+                    steps.append(reduce(ChainedStep.apply_result, results, chained).step)
+        return list(filter(self.claim_step, steps))
+
+
+def _get_key(step: Step) -> _StepKey:
+    return step.route[-1], step.epoch, step.step_id
 
 
 def _insert_entry(entries: dict[_StepKey, _Value], key: _StepKey, value: _Value) -> None:

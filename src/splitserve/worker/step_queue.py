@@ -51,16 +51,16 @@ class StepQueue:
     def add_step(self, step: Step, origin: Origin | None, now: float) -> None:
         if not self._membership.is_step_allowed(step, origin):
             return
-        if origin or not step.is_chainable or self._chained.add_complete_step(step):
+        if origin or not step.is_chainable or self._chained.claim_step(step):
             self._enqueue_step(step, origin, now)
 
     def add_chained_step(self, chained: ChainedStep, now: float) -> None:
-        is_allowed = self._membership.is_step_allowed(chained.step, None)
-        if is_allowed and (step := self._chained.add_chained_step(chained)):
-            self._enqueue_step(step, None, now)
+        if self._membership.is_step_allowed(chained.step, None):
+            for step in self._chained.add_chained_step(chained):
+                self._enqueue_step(step, None, now)
 
     def add_source_result(self, result: StepResult, sender_id: int, now: float) -> None:
-        if step := self._chained.add_result(result, sender_id):
+        for step in self._chained.add_result(result, sender_id):
             self._enqueue_step(step, None, now)
 
     def handle_tick(self, now: float) -> None:
