@@ -7,12 +7,13 @@ from splitserve.coordinator.pipeline_depth import PipelineDepth
 from splitserve.rpc.worker_messages import FinishedStep
 
 
-def run_phases(phases, fixed_depth=None):
+def run_phases(phases, fixed_depth=None, wait_ratio=0.1):
     """Return the final depth. A phase is a utilization, and a step's row and output counts."""
     clock = Clock(0)
     depth = PipelineDepth(clock, 6, fixed_depth)
     for utilization, row_count, output_count in phases:
-        step = FinishedStep(1, row_count, round(utilization * 1e6), 0)
+        duration_us = round(utilization * 1e6)
+        step = FinishedStep(1, row_count, duration_us, 0, round(wait_ratio * duration_us))
         report = SimpleNamespace(finished_steps=[step], running_us=0)
         for _ in range(30):
             depth.record_report(0, report)
@@ -35,3 +36,8 @@ def run_phases(phases, fixed_depth=None):
 def test_depth_follows_utilization_unless_fixed(phases, expected_depth):
     assert run_phases(phases) == expected_depth
     assert run_phases(phases, fixed_depth=2) == 2
+
+
+def test_long_queues_lower_the_depth_although_no_device_is_saturated():
+    assert run_phases([(0.8, 8, 8)], wait_ratio=0.05) == 12
+    assert run_phases([(0.8, 8, 8)], wait_ratio=0.3) == 4

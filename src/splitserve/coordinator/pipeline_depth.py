@@ -1,7 +1,8 @@
 """Chooses how many steps are in flight through a worker.
 
 More steps are smaller and cross the pipeline sooner, but each pays the device's fixed cost. The
-token rate peaks where the busiest device is just saturated.
+token rate peaks where the busiest device is just saturated. With jitter, steps queue at every
+worker long before that, so their waiting time counts as load too. See journal/batching.md.
 """
 
 from collections import defaultdict
@@ -10,7 +11,10 @@ from splitserve.coordinator.clock import Clock, IntervalTimer
 from splitserve.rpc.worker_messages import Report
 
 ADJUSTMENT_INTERVAL_S = 0.5
-TARGET_UTILIZATION = 0.92  # With jitter, queues grow long before a device is always busy.
+TARGET_LOAD = 1.15
+WAIT_WEIGHT = 2  # Of the steps' time in the queues, relative to that on the devices.
+ADJUSTMENT_GAIN = 0.7  # An exponent: the load grows faster than the depth, and is noisy.
+MIN_GROWTH = 0.9  # A paused worker's queue is no evidence about the depth.
 MAX_GROWTH = 1.15
 MIN_DEPTH_PER_SHARD = 2 / 3  # Few steps saturate a slower shard, such as one with a large head.
 DEFAULT_DEPTH_PER_SHARD = 4 / 3  # One step per device, and a third more for the links.
@@ -26,6 +30,7 @@ class PipelineDepth:
         self._clock = clock
         self._timer = IntervalTimer(clock, ADJUSTMENT_INTERVAL_S)
         self._reports: defaultdict[int, list[tuple[float, float]]] = defaultdict(list)
+        self._wait_s = self._busy_s = 0.0
         self._step_count = self._row_count = self._output_count = 0
 
     def record_step(self, row_count: int, output_count: int) -> None:
@@ -35,6 +40,8 @@ class PipelineDepth:
 
     def record_report(self, worker_id: int, report: Report) -> None:
         busy_s = sum(step.duration_us for step in report.finished_steps) / 1e6
+        self._busy_s += busy_s
+        self._wait_s += sum(step.wait_us for step in report.finished_steps) / 1e6
         self._reports[worker_id].append((self._clock.now - report.running_us / 1e6, busy_s))
 
     def adjust_if_due(self) -> bool:
@@ -44,11 +51,14 @@ class PipelineDepth:
         if utilization and self._output_count > MIN_DECODE_SHARE * self._row_count:
             # More steps are smaller only while each has several decode rows to divide.
             max_growth = MAX_GROWTH if self._output_count > 2 * self._step_count else 1
-            value = self.value * min(TARGET_UTILIZATION / utilization, max_growth)
+            load = utilization + WAIT_WEIGHT * self._wait_s / self._busy_s
+            growth = (TARGET_LOAD / load) ** ADJUSTMENT_GAIN
+            value = self.value * min(max(growth, MIN_GROWTH), max_growth)
             self.value = min(max(value, self._min_value), self._max_value)
         else:
             self.value = (self.value + self._default_value) / 2
         self._reports.clear()
+        self._wait_s = self._busy_s = 0.0
         self._step_count = self._row_count = self._output_count = 0
         return True
 

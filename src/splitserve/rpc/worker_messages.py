@@ -6,6 +6,7 @@ A request gets one reply or a `RemoteError`. The other messages are one-way and 
 import time
 from array import array
 from collections.abc import Iterable
+from typing import Annotated
 
 import msgspec
 import numpy as np
@@ -14,6 +15,8 @@ from splitserve.tensor.device import KvLayout
 
 NO_BLOCK = -1
 TRACE_DIGEST_SIZE = 8
+
+Unsigned = Annotated[int, msgspec.Meta(ge=0)]
 
 
 class Message(msgspec.Struct, array_like=True, tag=True, gc=False):
@@ -311,8 +314,9 @@ class Poll(Message):
 class FinishedStep(Record, frozen=True):
     step_id: int
     row_count: int
-    duration_us: int  # On the device, without the time in the queue.
+    duration_us: Unsigned  # On the device, without the time in the queue.
     age_us: int  # Since it finished.
+    wait_us: Unsigned  # From its arrival until the steps before it had finished.
 
 
 class Report(Message):

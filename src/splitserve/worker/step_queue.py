@@ -24,6 +24,7 @@ class _WaitingStep(NamedTuple):
     step: Step
     origin: Origin | None
     sampling: list[bytes]  # Whole records; empty unless this worker is the last of the route.
+    arrived_at: float
 
 
 class _SubmittedStep(NamedTuple):
@@ -31,6 +32,7 @@ class _SubmittedStep(NamedTuple):
     origin: Origin | None
     plan: StepPlan
     replica: KvReplica
+    arrived_at: float
 
 
 class StepQueue:
@@ -45,8 +47,8 @@ class StepQueue:
         self._submitted: deque[_SubmittedStep] = deque()
         self._is_head_dependent = False  # The first waiting step needs an idle device.
         self._running_since = 0.0
-        # Step id, row count, duration and end time.
-        self._finished: deque[tuple[int, int, float, float]] = deque(maxlen=MAX_FINISHED_STEPS)
+        # With their end times.
+        self._finished: deque[tuple[FinishedStep, float]] = deque(maxlen=MAX_FINISHED_STEPS)
 
     def add_step(self, step: Step, origin: Origin | None, now: float) -> None:
         if not self._membership.is_step_allowed(step, origin):
@@ -89,7 +91,8 @@ class StepQueue:
                 self._is_head_dependent = True
 
     def finish_step(self, result: RunResult, current_replica: KvReplica | None, now: float) -> None:
-        step, origin, plan, replica = self._submitted.popleft()
+        step, origin, plan, replica, arrived_at = self._submitted.popleft()
+        wait_us = _to_microseconds(self._running_since - arrived_at)
         self._running_since, self._is_head_dependent = now, False
         if isinstance(result.outputs, DeviceError):
             self._reject_step(step, str(result.outputs))
@@ -100,7 +103,9 @@ class StepQueue:
         elif replica is current_replica and self._membership.is_step_allowed(step, origin):
             self._forward_step(step, plan, result.outputs, now)
             new_ranges, token_count = replica.cache.commit_step(plan)
-            self._finished.append((step.step_id, len(plan.batch.positions), result.duration_s, now))
+            row_count, duration_us = len(plan.batch.positions), _to_microseconds(result.duration_s)
+            finished = FinishedStep(step.step_id, row_count, duration_us, 0, wait_us)
+            self._finished.append((finished, now))
             self.step_count += 1
             self.overrun_count += result.is_overrun
             replica.cache.unpin_blocks(plan)
@@ -122,10 +127,7 @@ class StepQueue:
         return _to_microseconds(now - self._running_since), row_count
 
     def pop_finished_steps(self, now: float) -> list[FinishedStep]:
-        steps = [
-            FinishedStep(step_id, rows, _to_microseconds(duration_s), _to_microseconds(now - end))
-            for step_id, rows, duration_s, end in self._finished
-        ]
+        steps = [replace(step, age_us=_to_microseconds(now - end)) for step, end in self._finished]
         self._finished.clear()
         return steps
 
@@ -146,11 +148,11 @@ class StepQueue:
         except StepRejectedError as error:
             self._reject_step(step, str(error))
         else:
-            self._waiting.append(_WaitingStep(step, origin, records))
+            self._waiting.append(_WaitingStep(step, origin, records, now))
 
     def _try_step(self, waiting: _WaitingStep, replica: KvReplica, now: float) -> bool:
         """Submit or reject a step. Return False if the outcome depends on a submitted step."""
-        step, origin, sampling = waiting
+        step, origin, sampling, arrived_at = waiting
         try:
             plan = plan_step(replica.cache.table, step, sampling)
         except StepRejectedError as error:
@@ -165,7 +167,7 @@ class StepQueue:
         if not self._submitted:
             self._running_since = now
         replica.cache.pin_blocks(plan)
-        self._submitted.append(_SubmittedStep(step, origin, plan, replica))
+        self._submitted.append(_SubmittedStep(step, origin, plan, replica, arrived_at))
         graph = self._membership.configuration.graph
         self._effects.submit_run(graph, plan.batch, replica.cache.layout.layer_count)
         return True
