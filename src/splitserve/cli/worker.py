@@ -68,8 +68,8 @@ def run_worker(
     from splitserve.worker.blob_store import BlobStore
     from splitserve.worker.checkpoint_file import CheckpointStore
     from splitserve.worker.checkpointer import Checkpointer
-    from splitserve.worker.device_thread import parse_step_time
     from splitserve.worker.server import WorkerServer, serve_worker
+    from splitserve.worker.step_time import parse_step_time
 
     loaded_credentials = load_credentials(credentials)
     require_credentials(host, loaded_credentials)
