@@ -94,9 +94,7 @@ class TimedWorker(SimulatedWorker):
         result = RunResult(
             bytes(4 * len(batch.sampling) if is_last else 640 * row_count), duration_s
         )
-        self.call_later(
-            self.busy_until - now, lambda: self.core.handle_run_result(result, self.engine.now)
-        )
+        self.call_later(self.busy_until - now, self.handle_run_result, result)
 
 
 class Users(Process):

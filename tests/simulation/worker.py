@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from splitserve.rpc.worker_messages import Configure, Step, StepResult
-from splitserve.worker.core import TICK_INTERVAL_S, WorkerCore
+from splitserve.worker.core import KV_STREAM_DELAY_S, TICK_INTERVAL_S, WorkerCore
 from splitserve.worker.interface import RunResult
 from splitserve.worker.membership import Origin
 from splitserve.worker.peer_messages import KvAppend, KvReadReply
@@ -77,6 +77,10 @@ class SimulatedWorker(Process):
             message = alter_message(message)
         self.core.handle_peer_message(message, origin, self.engine.now)
 
+    def handle_run_result(self, result):
+        self.core.handle_run_result(result, self.engine.now)
+        self.call_later(KV_STREAM_DELAY_S, lambda: self.core.stream_kv(self.engine.now))
+
     # The core's effects
 
     def send_to_coordinator(self, message):
@@ -101,6 +105,6 @@ class SimulatedWorker(Process):
             is_same_pool = replica is self.core.replica
             device = self.device if is_same_pool else self.create_device()
             outputs = device.run_shard(shard, shard == self.world.shard_count - 1, batch)
-            self.core.handle_run_result(RunResult(outputs, duration_s), self.engine.now)
+            self.handle_run_result(RunResult(outputs, duration_s))
 
         self.call_later(self.busy_until - now, finish_run)

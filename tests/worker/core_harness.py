@@ -129,6 +129,7 @@ class FakeWorker:
     def finish_run(self):
         outputs = self.device.run_graph(self.runs.popleft())
         self.core.handle_run_result(RunResult(outputs, 0.004), self.network.now)
+        self.core.stream_kv(self.network.now)
 
     def finish_runs(self):
         while self.runs:

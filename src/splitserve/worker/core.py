@@ -23,6 +23,9 @@ from splitserve.worker.replica import KvReplica
 from splitserve.worker.step_queue import StepQueue
 
 TICK_INTERVAL_S = 0.02
+# Sent at once, KV would take the CPU and the link from the step that has just left.
+# See journal/vm-token-time.md.
+KV_STREAM_DELAY_S = 0.002
 _MAX_EPOCH = 2**32 - 1  # The worker stamps its epoch on every frame, in 32 bits.
 
 
@@ -111,9 +114,15 @@ class WorkerCore:
         self._steps.submit_steps(self.replica, now)
 
     def handle_run_result(self, result: RunResult, now: float) -> None:
+        """Call `stream_kv` `KV_STREAM_DELAY_S` later."""
         self.served_at = now
         self._steps.finish_step(result, self.replica, now)
         self._steps.submit_steps(self.replica, now)
+
+    def stream_kv(self, now: float) -> None:
+        if self.replica:
+            self.replica.streamer.send_backlog(now)
+            self._steps.submit_steps(self.replica, now)
 
     def handle_tick(self, now: float) -> None:
         if self.replica:

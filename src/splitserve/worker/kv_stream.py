@@ -39,13 +39,12 @@ class _ReplicaStream:
         self._waiting_since = 0.0  # For the next acknowledgement.
         self._recent_acks: deque[tuple[float, int]] = deque()  # Time and offset.
 
-    def append_ranges(self, ranges: bytes, token_count: int, now: float) -> None:
+    def append_ranges(self, ranges: bytes, token_count: int) -> None:
         if token_count > self._message_tokens:
             self._backlog += _split_ranges(ranges, self._message_tokens)
         elif token_count:
             self._backlog.append((ranges, token_count))
         self._backlog_tokens += token_count
-        self._send_backlog(now)
 
     def handle_ack(self, offset: int, now: float) -> None:
         if not self._acknowledged_offset < offset <= self._requested_offset:
@@ -55,7 +54,7 @@ class _ReplicaStream:
         while self._recent_acks[0][0] < now - WINDOW_DURATION_S:
             self._recent_acks.popleft()
         self._window_bytes = max(offset - self._recent_acks[0][1], MIN_WINDOW_BYTES)
-        self._send_backlog(now)
+        self.send_backlog(now)
 
     def handle_tick(self, now: float) -> None:
         silence_s = self._get_silence(now)
@@ -78,7 +77,7 @@ class _ReplicaStream:
         self._backlog.clear()
         self._backlog_tokens = 0
 
-    def _send_backlog(self, now: float) -> None:
+    def send_backlog(self, now: float) -> None:
         while self._backlog and self._sent_offset - self._acknowledged_offset < self._window_bytes:
             ranges, token_count = self._backlog.popleft()
             self._backlog_tokens -= token_count
@@ -128,9 +127,13 @@ class KvStreamer:
             for replica in replicas
         }
 
-    def append_ranges(self, ranges: bytes, token_count: int, now: float) -> None:
+    def append_ranges(self, ranges: bytes, token_count: int) -> None:
         for stream in self._streams.values():
-            stream.append_ranges(ranges, token_count, now)
+            stream.append_ranges(ranges, token_count)
+
+    def send_backlog(self, now: float) -> None:
+        for stream in self._streams.values():
+            stream.send_backlog(now)
 
     def handle_ack(self, sender: Member, offset: int, now: float) -> None:
         if stream := self._streams.get(sender):

@@ -32,13 +32,14 @@ from splitserve.tensor.device import Batch, Device, DeviceError
 from splitserve.worker.blob_store import BlobStore
 from splitserve.worker.checkpointer import Checkpointer
 from splitserve.worker.commands import CommandExecutor
-from splitserve.worker.core import TICK_INTERVAL_S, WorkerCore
-from splitserve.worker.device_thread import DeviceThread, StepTime
+from splitserve.worker.core import KV_STREAM_DELAY_S, TICK_INTERVAL_S, WorkerCore
+from splitserve.worker.device_thread import DeviceThread
 from splitserve.worker.interface import CommandError, RunResult
 from splitserve.worker.membership import Origin
 from splitserve.worker.peer_messages import PeerMessage, ToWorker
 from splitserve.worker.peers import PeerLinks
 from splitserve.worker.scrubber import Scrubber
+from splitserve.worker.step_time import StepTime
 from splitserve.worker.weights import WeightBuffers
 
 logger = logging.getLogger(__name__)
@@ -159,6 +160,10 @@ class WorkerServer:
 
     def _handle_run_result(self, result: RunResult) -> None:
         self._core.handle_run_result(result, time.monotonic())
+        asyncio.get_running_loop().call_later(KV_STREAM_DELAY_S, self._stream_kv)
+
+    def _stream_kv(self) -> None:
+        self._core.stream_kv(time.monotonic())
 
     def _handle_defect(self, defect: str) -> None:
         logger.error("this worker serves nothing until it restarts, because %s", defect)

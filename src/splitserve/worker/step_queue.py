@@ -109,7 +109,7 @@ class StepQueue:
             self.step_count += 1
             self.overrun_count += result.is_overrun
             replica.cache.unpin_blocks(plan)
-            replica.streamer.append_ranges(new_ranges, token_count, now)
+            replica.streamer.append_ranges(new_ranges, token_count)
             return
         else:
             replica.cache.discard_step(plan)
@@ -141,10 +141,7 @@ class StepQueue:
                 self._sampling_records.resolve_records(step.sampling, now) if is_last_hop else []
             )
         except UnknownRecordError as error:
-            rejection = StepRejected(
-                step.step_id, step.epoch, str(error), b"", is_record_unknown=True
-            )
-            self._effects.send_to_coordinator(rejection)
+            self._reject_step(step, str(error), is_record_unknown=True)
         except StepRejectedError as error:
             self._reject_step(step, str(error))
         else:
@@ -198,9 +195,17 @@ class StepQueue:
             self._effects.send_to_peer(step.route[0], result)
 
     def _reject_step(
-        self, step: Step, reason: str, block_states: bytes = b"", change_count: int = 0
+        self,
+        step: Step,
+        reason: str,
+        block_states: bytes = b"",
+        change_count: int = 0,
+        *,
+        is_record_unknown: bool = False,
     ) -> None:
-        rejection = StepRejected(step.step_id, step.epoch, reason, block_states, change_count)
+        rejection = StepRejected(
+            step.step_id, step.epoch, reason, block_states, change_count, is_record_unknown
+        )
         self._effects.send_to_coordinator(rejection)
 
 
