@@ -59,3 +59,15 @@ def test_new_session_waits_briefly_after_every_connection_is_reset(duration_s):
         world.engine.run_for(0.02)
         assert [reply.code for reply in gateway.replies.values()] == ["redundancy_exhausted"] * 2
         assert not world.log.sessions
+
+
+@pytest.mark.parametrize("is_every_link_paused", [False, True])
+def test_late_worker_is_suspected_unless_all_are_late(is_every_link_paused):
+    world = create_world(2)
+    start_session(world)  # Its steps calibrate the timeouts.
+    world.engine.run_for(1)
+    [group] = world.list_groups()
+    for worker in world.workers if is_every_link_paused else world.workers[:1]:
+        world.network.cut_link(worker.name, world.leader.name, 0.3)
+    world.engine.run_for(0.29)
+    assert group.counters["health_changes"] == (0 if is_every_link_paused else 1)

@@ -55,6 +55,7 @@ class FailureDetector:
         self._latency = DurationEstimate()
         self._fixed_margin_s = fixed_margin_s
         self._margin_s = MAX_MARGIN_S
+        self._answered_poll_at = -math.inf  # The send time of the newest poll with an answer.
         self._poll_ids = itertools.count(1)
 
     @property
@@ -102,6 +103,7 @@ class FailureDetector:
         now, worker = self._clock.now, self.workers[worker_id]
         polled_at = worker.open_polls[report.poll_id]
         worker.open_polls.clear()
+        self._answered_poll_at = max(self._answered_poll_at, polled_at)
         worker.change_count = report.change_count
         if report.headers is None:
             worker.round_trip.add_sample(now, min(now - polled_at, self._get_timeout(worker)))
@@ -170,6 +172,8 @@ class FailureDetector:
         if self._clock.now < worker.failed_until:
             return Health.DOWN, "fails to run steps"
         health = classify_delay(worker.get_silence(self._clock.now), self._get_timeout(worker))
+        if health == Health.SUSPECT and worker.get_silence(self._answered_poll_at) <= 0:
+            health = Health.HEALTHY  # No later poll has an answer, so this machine may be late.
         if health < worker.device_evidence:
             return worker.device_evidence, "runs steps too slowly"
         return health, "answers late" if health == Health.SUSPECT else "does not answer"
