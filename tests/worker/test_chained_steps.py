@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from splitserve.rpc.worker_messages import ChainedStep, StepResult
-from splitserve.worker.chained_steps import DISCARD_INTERVAL_S
+from splitserve.worker.chained_steps import EXPIRY_S
 from tests.worker.core_harness import FakeNetwork, compute_reference, create_chain, create_step
 
 CHAIN = create_chain([0])
@@ -81,9 +81,28 @@ def test_result_of_a_fenced_worker_is_not_used(network, senders):
 
 def test_unused_token_ids_expire(network):
     send_result(network)
-    network.advance_time(DISCARD_INTERVAL_S)
+    for _ in range(2):
+        network.advance_time(EXPIRY_S / 2)
     send_chained_step(network)
     assert collect_inputs(network) == []
+
+
+def test_recent_step_does_not_expire(network):
+    send_chained_step(network)
+    network.advance_time(0.1)
+    send_result(network)
+    assert collect_inputs(network) == [TOKEN_ID]
+
+
+@pytest.mark.parametrize("source_ids", [(1, 7), (7, 1)])
+def test_steps_wait_for_all_sources_and_start_in_order(network, source_ids):
+    send_chained_step(network)
+    step = ChainedStep(create_chainable_step([5, TOKEN_ID, 0]), {1: {}, 7: {0: 1}})
+    network.workers[0].send_command(step)
+    outputs = {1: OUTPUTS, 7: array("i", [3, 4]).tobytes()}
+    for step_id in source_ids:
+        send_result(network, step_id=step_id, outputs=outputs[step_id])
+    assert collect_inputs(network) == [TOKEN_ID, 4]
 
 
 def test_route_of_one_worker_chains_to_itself():

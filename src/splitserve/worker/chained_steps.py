@@ -8,7 +8,7 @@ from splitserve.rpc.worker_messages import ChainedStep, Step, StepResult
 
 # An entry is needed for a few step times. Losing one delays a step, or runs it twice.
 MAX_ENTRIES = 64
-DISCARD_INTERVAL_S = 5.0  # Entries hold token ids, which must not outlive their session for long.
+EXPIRY_S = 5.0  # Entries hold token ids, which must not outlive their session for long.
 
 _StepKey = tuple[int, int, int]  # The route's last worker, the epoch and the step id.
 _Value = TypeVar("_Value")
@@ -19,6 +19,7 @@ class ChainedSteps:
         self._waiting: dict[_StepKey, ChainedStep] = {}
         self._results: dict[_StepKey, StepResult] = {}
         self._started: dict[_StepKey, None] = {}
+        self._old_keys: list[_StepKey] = []
         self._discard_at = 0.0
 
     def add_chained_step(self, chained: ChainedStep) -> list[Step]:
@@ -40,9 +41,13 @@ class ChainedSteps:
         return is_new
 
     def handle_tick(self, now: float) -> None:
+        """Keep recent entries: later steps would overtake a discarded one."""
         if now >= self._discard_at:
-            self._discard_at = now + DISCARD_INTERVAL_S
-            self.discard_inputs()
+            self._discard_at = now + EXPIRY_S / 2
+            for key in self._old_keys:
+                self._waiting.pop(key, None)
+                self._results.pop(key, None)
+            self._old_keys = [*self._waiting, *self._results]
 
     def discard_inputs(self) -> None:
         self._waiting.clear()
