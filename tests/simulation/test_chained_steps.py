@@ -1,9 +1,13 @@
-"""The direct link from a route's last worker to its first is used, and is optional."""
+"""Steps that start from results sent directly by their route's last worker."""
 
 import pytest
+from msgspec.structs import replace
 
+from splitserve.coordinator import scheduler
+from splitserve.coordinator.pipeline import Pipeline
 from splitserve.coordinator.replication import Replication
 from splitserve.worker.chained_steps import ChainedSteps
+from tests.simulation import client, scenarios
 from tests.simulation.world import World
 
 
@@ -26,3 +30,34 @@ def test_steps_start_from_direct_results_unless_the_link_is_cut(monkeypatch, is_
     assert any(started_steps) != is_link_cut
     assert group.counters["lost_steps"] == group.counters["health_changes"] == 0
     world.check_recovery()
+
+
+class DeepWorld(World):
+    """Has enough sessions and steps in flight for several results to be anticipated."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments, group_counts=(1,), scale=5)
+
+
+@pytest.mark.parametrize("replication", [Replication.STREAM, Replication.MIRROR])
+def test_promises_hold_while_several_steps_are_chained(monkeypatch, replication):
+    def record_sources(self, step):
+        chained = chain_step(self, step)
+        source_counts.add(len(chained.sources))
+        return chained
+
+    def choose_sampling(rng):
+        return replace(choose_any_sampling(rng), frequency_penalty=0.0)
+
+    source_counts, chain_step, choose_any_sampling = (
+        set(),
+        Pipeline.chain_step,
+        client.choose_sampling,
+    )
+    monkeypatch.setattr(Pipeline, "chain_step", record_sources)
+    monkeypatch.setattr(client, "choose_sampling", choose_sampling)
+    monkeypatch.setattr(scenarios, "World", DeepWorld)
+    monkeypatch.setattr(scheduler, "LOOKAHEAD_S", 1.0)
+    for seed in range(12):
+        scenarios.run_overlapping_faults(seed, replication)
+    assert max(source_counts) >= 4

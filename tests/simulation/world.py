@@ -18,7 +18,11 @@ ELECTION_TIMEOUT_S = 1.0
 
 
 class World:
-    def __init__(self, seed, replication, copy_counts=(1, 2, 2, 2, 3), group_counts=(1, 1, 2, 3)):
+    def __init__(
+        self, seed, replication, copy_counts=(1, 2, 2, 2, 3), group_counts=(1, 1, 2, 3), scale=1
+    ):
+        """`scale` multiplies the numbers of clients, of KV blocks and of steps in flight."""
+        self._scale = scale
         rng = self.rng = random.Random(seed)
         self.engine = Engine()
         self.network = Network(self.engine, rng)
@@ -30,11 +34,14 @@ class World:
             topology,
             layer_ranges=tuple((shard, shard + 1) for shard in range(self.shard_count)),
             required_bytes=(1,) * self.shard_count,
-            block_count=rng.choice([24, 48, 96]),  # Few, so that blocks are reused quickly.
+            block_count=scale * rng.choice([24, 48, 96]),  # Few, so that they are soon reused.
             block_size=BLOCK_SIZE,
         )
         self.settings = Settings(
-            rng.randint(1, 4), eviction_timeout_s=1.0, has_credentials=True, replication=replication
+            scale * rng.randint(1, 4),
+            eviction_timeout_s=1.0,
+            has_credentials=True,
+            replication=replication,
         )
         worker_count = topology.slot_count + rng.choice([0, 0, 1, 2])
         self.workers = [SimulatedWorker(self, worker_id) for worker_id in range(worker_count)]
@@ -50,7 +57,8 @@ class World:
 
     def start_clients(self):
         self.wait_until_healthy()
-        self.clients = [SimulatedClient(self, index) for index in range(self.rng.randint(2, 8))]
+        client_count = self._scale * self.rng.randint(2, 8)
+        self.clients = [SimulatedClient(self, index) for index in range(client_count)]
 
     def kill_worker(self, worker_id, downtime_s):
         def restart_worker():
