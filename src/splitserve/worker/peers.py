@@ -10,6 +10,8 @@ from splitserve.rpc.worker_messages import Member, SetTensor
 from splitserve.worker.peer_messages import PeerMessage
 
 REQUEST_TIMEOUT_S = 2.0
+# A new coordinator lists its members one by one, and a reconnection would lose their first steps.
+LINK_LINGER_S = 5.0
 
 
 class _PeerLink:
@@ -47,10 +49,16 @@ class PeerLinks:
         """Connect to `preconnected_ids` now, and to other members at their first use."""
         self._members = members
         for worker_id, link in list(self._links.items()):
-            if members.get(worker_id) != link.member:
+            known, listed = link.member, members.get(worker_id, link.member)
+            if (listed.address, listed.incarnation) != (known.address, known.incarnation):
                 self._links.pop(worker_id).connector.cancel()
         for worker_id in preconnected_ids:
             self._open_link(worker_id)
+        asyncio.get_running_loop().call_later(LINK_LINGER_S, self._close_unlisted_links)
+
+    def close(self) -> None:
+        self._members = {}
+        self._close_unlisted_links()
 
     def send_message(self, worker_id: int, message: PeerMessage) -> bool:
         link = self._open_link(worker_id)
@@ -74,6 +82,12 @@ class PeerLinks:
             ) from None
 
     def _open_link(self, worker_id: int) -> _PeerLink | None:
-        if worker_id not in self._links and worker_id in self._members:
+        if worker_id not in self._members:
+            return None
+        if worker_id not in self._links:
             self._links[worker_id] = _PeerLink(self._endpoint, self._members[worker_id])
-        return self._links.get(worker_id)
+        return self._links[worker_id]
+
+    def _close_unlisted_links(self) -> None:
+        for worker_id in self._links.keys() - self._members.keys():
+            self._links.pop(worker_id).connector.cancel()

@@ -97,7 +97,7 @@ class WorkerServer:
         finally:
             listener.close()
             self._checkpointer.close()
-            self._peers.set_members({}, ())
+            self._peers.close()
             for connection in self._requests:
                 connection.close()
 
