@@ -8,7 +8,7 @@ groups, every step also crossed that one machine's network stack.
 
 ## Options
 
-Only the last was built.
+The last was built first, and [the third later](#several-steps-ahead).
 
 | Option | Weakness |
 |---|---|
@@ -51,3 +51,48 @@ On separate machines, chaining was switched on and off at random each second
   tokens. Both were logged with the second one's position. Tokens are now recorded one at a time.
 - The detector declared a step lost that the first worker had started before the coordinator had its
   inputs. A step now has no deadline, and its replies are ignored, until its source's result arrives.
+
+## Several steps ahead
+
+One waiting step hides about 2 ms of the coordinator's delay. In the second [run of ten groups](scale-run.md),
+185 of 231 suspicions came in bursts of seven or more within 0.1 s, so that machine's network paused for over
+25 ms at times, and probably for shorter times far more often. Each such pause stopped every group.
+
+The scheduler now runs up to 16 ms ahead of the results. An *anticipated* step counts as finished: its slot is
+free, and its outputs join the ordinary decode queue as references to tokens that do not exist yet.
+
+| Question | Chosen | Rejected, without being built |
+|---|---|---|
+| A queued row needs a place in a full batch | The queue stays first in, first out, and a step takes inputs from several sources | One source per step: every displaced row would wait for the whole lookahead |
+| The parts of a prompt must stay in order | A step waits for every anticipated step, so steps become ready in order | No prompts in chained steps: none would ever start at full load |
+| The first row of a block | The block is allocated one token early | Leaving it unchained adds 16 ms to one gap in 256 |
+| Rows with penalties | Their route anticipates one step | Each of their tokens would take 16 ms longer |
+
+The scheduler model, with 1.2 ms plus a log-normal 0.8 ms per message. The pauses have a mean of 5 ms, and take a
+tenth of the group process's time. Means of three seeds, in ms:
+
+| Lookahead | Token | First token, p95 | Token, with pauses | First token, p95 |
+|---|--:|--:|--:|--:|
+| One step | 46.6 | 151 | 47.8 | 166 |
+| 8 ms | 46.4 | 163 | 47.0 | 171 |
+| **16 ms** | 46.3 | 179 | 46.6 | 174 |
+| 40 ms | 46.2 | 192 | 46.3 | 206 |
+
+With real processes and an unloaded coordinator it gains nothing: 51.6 and 51.7 ms (±0.7). Its gain alone has
+not been measured at ten groups. The complete step and the next chained one now share a write, which halves the
+coordinator's packets to first workers; that was not measured alone either.
+
+**It lengthens a failover by about 5 ms in the model,** probably because the survivor's own lane has already
+committed its next steps. Sixty seeds at 0.7 ms per message; mean (worst) stall in ms:
+
+| Variant | Freeze | Disconnection |
+|---|--:|--:|
+| Before this change, the new [depth rule](batching.md#waiting-time-as-load) and the delayed KV stream | 129 (150) | 106 (294) |
+| After, with one step | 132 (152) | 101 (151) |
+| **After, with 16 ms** | 137 (160) | 106 (159) |
+| 16 ms, but one step while any step is late | 136 (156) | 109 (168) |
+
+Twelve seeds had suggested that the last variant recovers a third of the loss. It does not, and was removed.
+
+The worker used to discard all waiting steps every 5 s. With several of them, a later step could then overtake
+a discarded one and be rejected, so entries now expire by age.

@@ -71,3 +71,9 @@ worker, or no gateway, kept the leadership, and no token flowed for the 60 s of 
 every outage would make the coordinators alternate whenever a shard is really lost. Instead gateways
 report the outage to the standby, which takes over only if it reaches what the leader cannot. Cut off
 from all workers, the stall was 4.6 s.
+
+**"Discounting the coordinator's own pauses is enough."** Its network can pause while its processes run. At ten
+groups, single pauses of that kind appear to have made up to 84 workers suspect at once. A late worker is now a
+suspect only once a later poll has an answer; `STALLED` and `DOWN` do not wait for that. Twelve freezes in the model
+had exactly the same stalls with and without the rule. Ten groups had 231 suspicions in three minutes before it, and
+7 in one minute after it, none in a burst; the machines and other code differed too.

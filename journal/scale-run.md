@@ -1,6 +1,7 @@
 # Ten groups on separate machines
 
-One service of 120 workers served 2,000 sessions, in two runs on different virtual machines. The code, the
+One service of 120 workers served 2,000 sessions, in three runs on different virtual machines. The [third](#third-run) was
+short and had a faulty set-up; its median was 19.9 tokens/s. The table has the other two. The code, the
 MTU and the selection of machines all changed in between, so **the columns do not isolate any one change.**
 
 | Target | Second run | | First run |
@@ -11,6 +12,43 @@ MTU and the selection of machines all changed in between, so **the columns do no
 | A takeover within 5 s | 2.09, 2.41 and 2.28 s | Met | **5.53**, 4.71 and **5.66 s** |
 | A cold start of 120 workers in twice the time of 12 | Not repeated with the caps | | 153 and 108 s from the placement |
 | Every token equals the reference | All 18,814,824 of the five loads | Met | All 17,550,788 of the eleven loads |
+
+## Third run
+
+Commit b4bd497, which adds Reno, [several chained steps](chained-steps.md#several-steps-ahead), a new
+[depth rule](batching.md#waiting-time-as-load) and smaller changes. One interval of 60 s of `long-context` with 2,000
+sessions, without faults.
+
+### Method
+
+- 124 machines with 3 cores and two with 8; only one was discarded. The slower large one ran the standby, four
+  gateways and the load, and lost 0.5 to 1.4 cores to its host.
+- **Workers were ordered by a measurement of 6 s,** so that each route lay in one
+  [zone](vm-token-time.md#placement) where possible, and had machines of similar speed. That favours the median
+  over the slowest sessions. The routes' mean scores ranged from 1.4 to 4.2 ms.
+- To shorten the set-up, the weights were already on disk, and the uncapped preload used steps of 256 rows. The open
+  turns were abandoned at the end.
+- **By mistake, the log nodes got the workers' cap of 40 Mbit/s.** They were also the slowest three of fifteen machines.
+
+### Result
+
+| Seconds | Tokens/s | Per session: p5 | Median | p95 |
+|---|--:|--:|--:|--:|
+| 0 to 60, as `splitserve bench` reports | 35,663 | 14.7 | **19.9** | 25.4 |
+| 15 to 60 | 35,504 | 14.5 | **19.6** | 23.0 |
+
+All 2,153,551 tokens equal the reference. The target is missed. The second row is the better estimate: the log fell seconds behind during the ramp-up, and its
+backlog was delivered within the first 15 s. The later quarters had medians of 20.1, 20.5 and 18.3.
+
+The log was the bottleneck throughout, most likely because of its cap; that was not confirmed by another run. Tokens
+arrived in bursts, with gaps of 286 ms at p99 and at most 969 ms. A follow-up turn's first token took a median of
+1.25 s, which idles a session for about 5% of the time. So the total is lower than the workers allowed, and their
+load, at the rates above, was about 5% below that of 2,000 streaming sessions. The kernels outlasted the emulated
+time in 5.8% of the steps.
+
+Tokens wait in one queue with the sessions being opened, so a burst of openings on a slow log delays running streams.
+Letting tokens overtake openings was not built. A run of one group on the same machines failed in its script, so this
+run has no scaling ratio.
 
 ## Second run
 
@@ -63,7 +101,7 @@ session, no refusal and no failed turn. The 30 faults followed the first run's s
 | Across a client's own [reconnection](reconnections.md) | 3,650 | 147 | 251 | 367 | 9 |
 
 The five gaps above 400 ms each hit one stream, and the two longest preceded the first fault. Their cause was not
-traced, nor why 252 of the 35,949 turns reported a pause. A conversation's first token took a median of 0.77 s, 21 s
+traced. 252 of the 35,949 turns reported a pause, probably the one that a session has while its client reconnects. A conversation's first token took a median of 0.77 s, 21 s
 at p99 and at most 46 s; no document was cached at the start.
 
 **Healthy links were often suspected.** The detector reported 646 times that a link loses steps, typically for

@@ -52,3 +52,10 @@ Medians inside a worker before that change, in µs (rough, busy host):
 The handoff is probably slower with a queued step because the device thread holds the GIL while it
 prepares that step's run. Moving that preparation and the batch building into native code is the
 next thing to try.
+
+## A timer on the event loop
+
+The end of an emulated step took two wake-ups: the device thread's, and then the event loop's. The thread now
+hands its result over at once, and the loop holds it until a timerfd expires. Switched every 0.5 s under full load,
+the mean lateness of a result fell from 0.14 or 0.15 ms to 0.05. A token gained 0.1 and 0.6 ms (±0.4) in two runs.
+Like the lead, this only makes the emulation more exact.

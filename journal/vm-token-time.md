@@ -76,6 +76,39 @@ Idle round trips suggested that setting it before the handshake would save anoth
 load it did not, and it needed a custom socket factory. Reno has not been measured at ten groups or on
 1 Gbit/s links.
 
+## Contention inside a worker's machine
+
+The tunnels run on the worker's own cores, so the guess was that kernels and KV streaming delay them. Variants were
+switched every 0.5 or 1 s, in three settings. The tokens were not compared.
+
+- **Emulated:** one host, with about 1 ms of delay per message. Each worker's relay shared its two cores, and
+  forwarded 1,448 bytes at a time.
+- **Two cores** and **three cores:** separate machines, with half of the pipeline (three shards, 40 layers and 100
+  sessions), so their effects are half as large. Three of the six 3-core machines lost 13 to 18% to their hosts.
+
+| Change in ms per token | Emulated: 47 to 52, ±0.4 to 0.9 | Two cores: 25.7, ±0.3 | Three cores: 27.7, ±0.7 |
+|---|--:|--:|--:|
+| **A. Stream KV 2 ms after the forward (kept)** | −0.8, −1.7 | | |
+| B. A scheduler slice of 0.1 ms for the event loop | −1.0, −0.2 | | |
+| C. The KV of three steps in one message | +0.2, −0.6 | | |
+| A and B | −1.7, −0.5 | +0.2 | |
+| A, B and C | | −0.1 | −0.6 |
+| A, B and one kernel thread at idle priority | −1.8 | +0.3 | +0.6 |
+| A, B and pinned kernels at low priority, which start after the forward | −1.4 | +0.3 | |
+| B and one core per thread | | | +0.1 |
+| One kernel thread | −0.2 | | −0.2 |
+| No kernels at all (an upper bound; with A and B on two cores) | | −0.6 | −0.8 |
+
+**The guess was mostly wrong.** Removing the kernels altogether gains 3%, and no priority or affinity gains anything
+on real machines. A is kept for its gain on one host, where it also saved 0.6 ms (±0.4) with the ordinary relays. On
+separate machines its gain is unproven.
+
+## Placement
+
+The round trips of 4,248 pairs, less each machine's own share, had one dominant eigenvector. It divides the machines
+into two zones: a median of 2.0 ms within one, and 2.5 ms between them. A route in a single zone should save about
+0.75 ms per token over a random one. The order of `--rpc` is enough for that, so no feature was built.
+
 ## What is left
 
 The machines' median round trips to the others ranged from 1.8 to 3.4 ms, and their hosts took up to 0.3
