@@ -47,3 +47,14 @@ async def test_link_to_an_unlisted_peer_closes(connected_peer, monkeypatch):
     links.set_members({}, [])
     await asyncio.wait_for(connection.wait_closed(), 30)
     assert not connection.is_open
+
+
+async def test_earlier_configuration_does_not_shorten_the_linger_time(connected_peer, monkeypatch):
+    links, member, _ = connected_peer
+    with monkeypatch.context() as context:
+        context.setattr(peers, "LINK_LINGER_S", 0.01)
+        links.set_members({1: member}, [1])
+    links.set_members({}, [])
+    await asyncio.sleep(0.05)
+    links.set_members({1: member}, [1])
+    assert links.send_message(1, Ping())

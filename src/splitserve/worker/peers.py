@@ -44,6 +44,7 @@ class PeerLinks:
         self._endpoint = endpoint
         self._members: dict[int, Member] = {}
         self._links: dict[int, _PeerLink] = {}
+        self._linger_timer: asyncio.TimerHandle | None = None
 
     def set_members(self, members: dict[int, Member], preconnected_ids: Iterable[int]) -> None:
         """Connect to `preconnected_ids` now, and to other members at their first use."""
@@ -54,7 +55,10 @@ class PeerLinks:
                 self._links.pop(worker_id).connector.cancel()
         for worker_id in preconnected_ids:
             self._open_link(worker_id)
-        asyncio.get_running_loop().call_later(LINK_LINGER_S, self._close_unlisted_links)
+        if self._linger_timer:
+            self._linger_timer.cancel()
+        loop = asyncio.get_running_loop()
+        self._linger_timer = loop.call_later(LINK_LINGER_S, self._close_unlisted_links)
 
     def close(self) -> None:
         self._members = {}
