@@ -90,3 +90,13 @@ The timeout fell from 3 to 1.5 s. With a three-group cluster and four busy loops
 of 2,646 intervals between a group's statuses was 0.17 s, on a clock that omits the main process's own
 pauses. Streams had resumed 3.1 s after a freeze there, and 1.5 s after a kill. A false alarm costs a
 takeover, so the margin stays wide.
+
+## Links between workers
+
+An independent check of three groups on one host found that each takeover lost about 40 steps, and made healthy links
+suspect. Workers closed a link whenever its peer's record changed or was missing. A new term changes every record's
+epoch, and lists the members one by one, so the first steps met connections that were still in their handshakes.
+
+A link now belongs to an address and an incarnation, and stays open for 5 s after its peer is no longer listed. Nothing
+is sent to an unlisted peer, and receivers check every frame as before. Six takeovers then lost no step. At three groups,
+the stalls fell from 1.90, 1.95 and 1.73 s to 1.23, 1.27 and 1.51 s, with 23 to 37% stolen time in both runs.

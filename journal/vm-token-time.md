@@ -103,6 +103,26 @@ switched every 0.5 or 1 s, in three settings. The tokens were not compared.
 on real machines. A is kept for its gain on one host, where it also saved 0.6 ms (±0.4) with the ordinary relays. On
 separate machines its gain is unproven.
 
+## These changes together
+
+Commit b3d6ef7 against the deeper chaining, the new depth rule, the timer and the delayed KV stream. Three alternating
+runs of `splitserve bench --workload long-context` on one host, with new seeds; the tokens were not compared.
+
+| Figure | Before | After |
+|---|---|---|
+| Median tokens/s | 15.9 (a), 25.4, 25.3 | 25.2, 25.9, 25.2 |
+| With `--link-delay 0.5 3` | 16.1 (a), 20.9, 20.9 | 21.4, 21.4, 21.3 |
+| First token at p95, ms | 282 (a), 177, 174 | 185, 192, 195 |
+| With `--fault-cycle` for 62 s: median tokens/s | 20.6, 21.2, 21.4 | 21.5, 21.6, 21.3 |
+| Its longest gap, ms | 171, 207, 156 | 156, 167, 154 |
+| Steps that outlast the emulated time, without faults or delay | 32 (a), 1.7, 1.7% | 5.9, 2.1, 5.0% |
+
+(a) The host was contended.
+
+So they gain 2% with network delay, nothing measurable without it, and cost about 15 ms of first-token time. The rise
+in overruns was not traced. SmolLM2-135M with 32 sessions, on a contended host, had token times of 61, 69 and 67 ms
+before, and 61, 63 and 38 after. Its worst stalls were 3.8, 4.0 and 3.7 token times before, and **4.3, 4.5 and 3.9** after.
+
 ## Placement
 
 The round trips of 4,248 pairs, less each machine's own share, had one dominant eigenvector. It divides the machines

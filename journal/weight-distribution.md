@@ -55,3 +55,10 @@ With one shard of 20 blobs of 32 MiB, two workers and 1 Gbit/s worker links:
 - Paced transfers are sensitive to CPU contention. At a load average of up to 70, the 120 workers took
   57.3 s instead of 18.5 s. At about 38, a full shard of 7 GB took 141 s to reach two workers at
   1 Gbit/s, against an ideal of 56 s; the store sent 1.03 copies.
+
+## Unsolved: a contended host
+
+With three groups on one host, at about 40% stolen time, both copies of a shard were wiped. Twice, their recovery
+exceeded a check's timeout of 120 s; the second time by 3 s. Each worker read 2.1 MB/s of its link's 5 MB/s from the model
+store, while the other groups served every session. The likely cause is that the pacer takes scheduling delays for a
+queue. A larger target delay for weights was not tried: that queue would also delay the coordinator's steps.
