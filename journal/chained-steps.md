@@ -96,3 +96,18 @@ Twelve seeds had suggested that the last variant recovers a third of the loss. I
 
 The worker used to discard all waiting steps every 5 s. With several of them, a later step could then overtake
 a discarded one and be rejected, so entries now expire by age.
+
+### Independent check
+
+On one host, with 200 sessions and contexts of up to 3,000 tokens, under worker, link, coordinator and log faults.
+No promise was violated; P4 was checked only through the tokens and the epochs.
+
+| Commit | Groups | Stolen time | Tokens, all equal to the reference | Worst stall of a worker or link fault |
+|---|---|--:|--:|--:|
+| b4bd497 | 1 and 3 | 17 to 42% | 1,798,971 | 241 ms |
+| 53119b3 | 1 and 3 | 16 to 42% | 1,570,374 | 292 ms |
+| efc235f | 1 | Up to 1% | 1,225,405 | 174 ms |
+
+It found that only 0.3% of the simulation's chained steps had two sources, so a larger simulation was added. It also
+found [lost steps after a takeover](takeover.md#links-between-workers), and a
+[slow download](weight-distribution.md#unsolved-a-contended-host) that remains unsolved.
