@@ -22,17 +22,17 @@ from splitserve.cluster.acceptor import Route
 from splitserve.cluster.network import Network
 from splitserve.cluster.ports import PortReservations
 from splitserve.cluster.profiles import count_cores
-from splitserve.coordinator.blob_sources import list_blob_sources
-from splitserve.coordinator.cluster_state import create_cluster_record
-from splitserve.coordinator.model_store import ModelStore
-from splitserve.coordinator.placement import Placement
-from splitserve.coordinator.remote_device import RemoteDevice
-from splitserve.coordinator.settings import Topology
+from splitserve.membership.cluster_state import create_cluster_record
+from splitserve.membership.provisioning.blob_sources import list_blob_sources
+from splitserve.membership.provisioning.model_store import ModelStore
+from splitserve.membership.provisioning.remote_device import RemoteDevice
 from splitserve.model.shard import Blob, Shard, WeightBuffer
 from splitserve.model.synthetic import generate_bytes
+from splitserve.placement.planner import Placement
+from splitserve.placement.topology import Topology
+from splitserve.protocol.worker import Data, FromWorker, Hello
 from splitserve.rpc.connection import RepliesOnly
 from splitserve.rpc.endpoint import Endpoint
-from splitserve.rpc.worker_messages import Data, FromWorker, Hello
 
 
 class StoreHandler(RepliesOnly):

@@ -22,7 +22,7 @@ from splitserve.bench.report import TokenGaps, summarize_traffic
 from splitserve.bench.report_text import format_number
 from splitserve.bench.usage_summary import summarize_counters, summarize_cpu
 from splitserve.cluster.profiles import count_cores
-from splitserve.coordinator.replication import Replication
+from splitserve.placement.replication import Replication
 
 HOST_FLAGS = {"quiet": [], "noisy": [], "delayed": ["--link-delay", "1", "5"]}
 FREEZE_S = 2.0

@@ -27,14 +27,14 @@ import typer
 from benchmarks.stand_in_workers import VOCAB_SIZE, StandInGroup
 from splitserve.cli.options import configure_logging, run_node
 from splitserve.cluster.ports import PortReservations
-from splitserve.coordinator.cluster_state import create_cluster_record, encode_cluster_record
 from splitserve.coordinator.config import CoordinatorConfig
-from splitserve.coordinator.placement import Placement
 from splitserve.coordinator.server import CoordinatorServer
-from splitserve.coordinator.settings import Settings, Topology
-from splitserve.gateway.coordinators import CoordinatorPool, Exchange
+from splitserve.gateway.sessions.coordinators import CoordinatorPool, Exchange
+from splitserve.membership.cluster_state import create_cluster_record, encode_cluster_record
 from splitserve.model.loader import load_model
-from splitserve.rpc.session_messages import (
+from splitserve.placement.planner import Placement
+from splitserve.placement.topology import Topology
+from splitserve.protocol.session import (
     GetSession,
     OpenSession,
     Refused,
@@ -42,6 +42,7 @@ from splitserve.rpc.session_messages import (
     SessionSnapshot,
 )
 from splitserve.rpc.tls import Credentials
+from splitserve.settings import Settings
 from splitserve.tensor.sampling import SamplingParams
 from splitserve.tokenlog.entries import EpochAdvanced
 from tests.tokenlog.harness import LogCluster, run_coordinator

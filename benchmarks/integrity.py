@@ -16,15 +16,15 @@ import numpy as np
 
 from splitserve.model.loader import load_model
 from splitserve.model.reference import load_shard
-from splitserve.rpc.worker_messages import pack_records
+from splitserve.protocol.peer import KV_RANGE
+from splitserve.protocol.worker import pack_records
 from splitserve.tensor.cpu import CpuDevice
+from splitserve.worker.execution.step_queue import hash_outputs
 from splitserve.worker.interface import DefectError
-from splitserve.worker.kv_cache import KvCache
-from splitserve.worker.peer_messages import KV_RANGE
+from splitserve.worker.kv.cache import KvCache
+from splitserve.worker.kv.step_plan import plan_step
 from splitserve.worker.scrubber import verify_blocks
-from splitserve.worker.step_plan import plan_step
-from splitserve.worker.step_queue import hash_outputs
-from splitserve.worker.weights import WeightBuffers
+from splitserve.worker.weights.buffers import WeightBuffers
 from tests.helpers import flip_bit
 from tests.worker.core_harness import create_chain, create_step
 from tests.worker.stored_blocks import flip_kv_bit, flip_weight_bit

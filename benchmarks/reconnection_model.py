@@ -17,8 +17,8 @@ import typer
 from benchmarks.scheduler_model import World
 from splitserve.bench.workload import WORKLOADS, TurnPlanner
 from splitserve.coordinator.interface import GatewayMessage
-from splitserve.coordinator.settings import Settings
-from splitserve.rpc import session_messages as messages
+from splitserve.protocol import session as messages
+from splitserve.settings import Settings
 from splitserve.tensor.sampling import SamplingParams
 from tests.simulation.engine import Process
 from tests.simulation.model import VOCAB_SIZE

@@ -18,10 +18,10 @@ import typer
 from benchmarks.scheduler_model import FRAME_OVERHEAD_BYTES, Users, World
 from splitserve.coordinator.core import CoordinatorCore
 from splitserve.coordinator.gateway_server import GatewayServer
-from splitserve.coordinator.group_core import GroupCore
 from splitserve.coordinator.server import ANNOUNCEMENT_INTERVAL_S
-from splitserve.coordinator.settings import Settings
-from splitserve.rpc.session_messages import Announcement
+from splitserve.protocol.session import Announcement
+from splitserve.scheduler.core import GroupCore
+from splitserve.settings import Settings
 from splitserve.tokenlog import log as token_log
 from splitserve.tokenlog.catalog import Catalog
 from splitserve.tokenlog.entries import EpochAdvanced

@@ -16,12 +16,13 @@ from collections import defaultdict
 import msgspec
 import numpy as np
 
-from splitserve.coordinator.cluster_state import create_cluster_record, encode_cluster_record
 from splitserve.coordinator.interface import GatewayMessage
-from splitserve.coordinator.placement import BLOCK_SIZE, Placement
-from splitserve.coordinator.replication import Replication
-from splitserve.coordinator.settings import Settings, Topology
-from splitserve.rpc.session_messages import OpenSession, SessionRequest, SessionUpdates
+from splitserve.membership.cluster_state import create_cluster_record, encode_cluster_record
+from splitserve.placement.planner import BLOCK_SIZE, Placement
+from splitserve.placement.replication import Replication
+from splitserve.placement.topology import Topology
+from splitserve.protocol.session import OpenSession, SessionRequest, SessionUpdates
+from splitserve.settings import Settings
 from splitserve.tensor.device import KvLayout
 from splitserve.tensor.sampling import SamplingParams
 from splitserve.worker.interface import RunResult

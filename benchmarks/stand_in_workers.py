@@ -10,12 +10,12 @@ from array import array
 
 import numpy as np
 
-from splitserve.rpc import worker_messages as messages
+from splitserve.protocol import worker as messages
+from splitserve.protocol.peer import ToWorker
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.tensor.graph import hash_graph
 from splitserve.tensor.self_test import EXPECTED_DIGEST
-from splitserve.worker.blocks import BlockTable
-from splitserve.worker.peer_messages import ToWorker
+from splitserve.worker.kv.blocks import BlockTable
 
 VOCAB_SIZE = 4096
 PIPELINE_TIME_S = 0.045

@@ -16,9 +16,9 @@ import numpy as np
 import uvloop
 
 from splitserve.model.loader import load_model
+from splitserve.protocol.worker import LoadBlob, Poll, Step, StepResult
 from splitserve.rpc.tls import create_credentials
-from splitserve.rpc.worker_messages import LoadBlob, Poll, Step, StepResult
-from splitserve.worker.step_time import parse_step_time
+from splitserve.worker.execution.step_time import parse_step_time
 from tests.worker.core_harness import create_chain, create_step
 from tests.worker.socket_harness import WorkerClient
 

@@ -19,7 +19,7 @@ import psutil
 import typer
 import uvloop
 
-from splitserve.rpc.session_messages import SessionRequest
+from splitserve.protocol.session import SessionRequest
 from splitserve.tensor.sampling import SamplingParams
 from splitserve.tokenlog.election import Leadership, win_election
 from splitserve.tokenlog.entries import (

@@ -17,7 +17,8 @@ import psutil
 import uvloop
 from xxhash import xxh3_64_intdigest
 
-from splitserve.rpc.worker_messages import (
+from splitserve.protocol.peer import KV_RANGE, KvAppend, KvPayload
+from splitserve.protocol.worker import (
     AllocateBuffer,
     Configure,
     Member,
@@ -27,7 +28,6 @@ from splitserve.rpc.worker_messages import (
     pack_records,
 )
 from splitserve.tensor.device import KvLayout
-from splitserve.worker.peer_messages import KV_RANGE, KvAppend, KvPayload
 from tests.worker.core_harness import create_chain
 from tests.worker.socket_harness import WorkerClient
 from tests.worker.stored_blocks import create_blocks, write_checkpoint

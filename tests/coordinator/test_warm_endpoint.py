@@ -1,9 +1,9 @@
 import asyncio
 
-from splitserve.coordinator.warm_endpoint import WarmEndpoint
+from splitserve.coordinator.election.warm_endpoint import WarmEndpoint
+from splitserve.protocol.worker import Done
 from splitserve.rpc.connection import RepliesOnly
 from splitserve.rpc.endpoint import Endpoint
-from splitserve.rpc.worker_messages import Done
 from tests.tokenlog.harness import wait_until
 
 

@@ -5,8 +5,8 @@ from pathlib import Path
 from splitserve.bench import history
 from splitserve.cluster.settings import ClusterSettings
 from splitserve.cluster.topology import Node, Port, Topology
+from splitserve.protocol.worker import Data, Hello
 from splitserve.rpc.frame import Envelope, FrameKind
-from splitserve.rpc.worker_messages import Data, Hello
 from splitserve.tensor.device import KvLayout
 from tests.worker.core_harness import create_chain
 from tests.worker.stored_blocks import create_blocks

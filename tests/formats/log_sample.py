@@ -12,13 +12,12 @@ from pathlib import Path
 
 import msgspec
 
-from splitserve.coordinator import cluster_state
-from splitserve.coordinator.cluster_state import ClusterRecord, WorkerRecord
-from splitserve.coordinator.interface import Slot
-from splitserve.coordinator.placement import Placement
-from splitserve.coordinator.settings import Topology
-from splitserve.gateway.metadata import MessageSpan, ResponseMetadata, SessionMetadata
-from splitserve.rpc.session_messages import SessionRequest
+from splitserve.gateway.sessions.metadata import MessageSpan, ResponseMetadata, SessionMetadata
+from splitserve.membership import cluster_state
+from splitserve.membership.cluster_state import ClusterRecord, WorkerRecord
+from splitserve.placement.planner import Placement
+from splitserve.placement.topology import Slot, Topology
+from splitserve.protocol.session import SessionRequest
 from splitserve.tensor.sampling import SamplingParams
 from splitserve.tokenlog import entries, records
 from splitserve.tokenlog.entries import StoredSession

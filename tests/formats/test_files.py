@@ -12,8 +12,8 @@ from splitserve.cluster.paths import ClusterPaths
 from splitserve.errors import UserError
 from splitserve.model.digest_cache import get_cached_digest
 from splitserve.user_cache import get_cache_directory
-from splitserve.worker.blob_store import BlobStore
-from splitserve.worker.checkpoint_file import CHECKPOINT_PATH
+from splitserve.worker.checkpoint.file import CHECKPOINT_PATH
+from splitserve.worker.weights.blob_store import BlobStore
 from tests.formats import contents
 from tests.formats.contents import SAMPLE_DIRECTORY
 from tests.worker.stored_blocks import read_checkpoint

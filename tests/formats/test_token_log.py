@@ -7,9 +7,9 @@ import tarfile
 import msgspec
 import pytest
 
-from splitserve.coordinator.cluster_state import decode_cluster_record, encode_cluster_record
 from splitserve.errors import UserError
-from splitserve.gateway.metadata import get_metadata
+from splitserve.gateway.sessions.metadata import get_metadata
+from splitserve.membership.cluster_state import decode_cluster_record, encode_cluster_record
 from splitserve.tokenlog import election
 from splitserve.tokenlog.etcd_messages import RangeResponse, Response, select_key
 from splitserve.tokenlog.keys import KeySpace

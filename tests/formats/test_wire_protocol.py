@@ -6,12 +6,12 @@ import subprocess
 
 import pytest
 
+from splitserve.protocol.peer import ToWorker
+from splitserve.protocol.worker import FromWorker, Hello
 from splitserve.rpc.connection import RepliesOnly
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.frame import PROTOCOL_VERSION, FrameDecoder
 from splitserve.rpc.tls import create_credentials
-from splitserve.rpc.worker_messages import FromWorker, Hello
-from splitserve.worker.peer_messages import ToWorker
 from tests.formats.contents import ENVELOPES, SAMPLE_DIRECTORY
 from tests.system.harness import get_faulty_program
 

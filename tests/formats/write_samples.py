@@ -21,8 +21,8 @@ from splitserve.cluster.paths import ClusterPaths
 from splitserve.model.digest_cache import get_cached_digest
 from splitserve.rpc.frame import PROTOCOL_VERSION, encode_frame
 from splitserve.user_cache import get_cache_directory
-from splitserve.worker import checkpoint_file
-from splitserve.worker.blob_store import BlobStore
+from splitserve.worker.checkpoint import file as checkpoint_file
+from splitserve.worker.weights.blob_store import BlobStore
 from tests.formats import contents
 from tests.formats.log_sample import write_log_backup
 from tests.worker.stored_blocks import write_checkpoint

@@ -7,16 +7,16 @@ import msgspec
 from msgspec import inspect
 
 from splitserve.model.loader import load_model
+from splitserve.protocol.peer import ToWorker
+from splitserve.protocol.session import FromGateway, ToGateway
+from splitserve.protocol.worker import FromWorker
 from splitserve.rpc.frame import FrameDecoder, FrameKind, ProtocolError, encode_frame
-from splitserve.rpc.session_messages import FromGateway, ToGateway
-from splitserve.rpc.worker_messages import FromWorker
 from splitserve.tensor.device import DeviceError
 from splitserve.tensor.validation import decode_graph, validate_graph
 from splitserve.tokenlog import records
 from splitserve.tokenlog.chunks import unpack_chunk
 from splitserve.tokenlog.entries import TokensAppended
 from splitserve.tokenlog.tail import LogTail, pack_tokens
-from splitserve.worker.peer_messages import ToWorker
 
 MESSAGE_TYPES = (FromGateway, ToGateway, FromWorker, ToWorker)
 RECORD_TYPES = records.Record.__subclasses__()

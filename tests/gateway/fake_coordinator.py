@@ -5,7 +5,7 @@ import math
 import time
 from dataclasses import dataclass, field
 
-from splitserve.rpc import session_messages as messages
+from splitserve.protocol import session as messages
 from splitserve.rpc.endpoint import Endpoint
 
 CONTEXT_LENGTH = 8192

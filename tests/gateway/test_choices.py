@@ -6,7 +6,7 @@ import openai
 import pytest
 
 from splitserve.client import AsyncClient, GatewayError
-from splitserve.rpc.session_messages import OpenSession, Refused
+from splitserve.protocol.session import OpenSession, Refused
 from tests.gateway.fake_coordinator import compute_tokens
 from tests.gateway.harness import SEED, read_error
 from tests.helpers import wait_until

@@ -11,7 +11,7 @@ import sys
 import pytest
 
 from splitserve.client import AsyncClient, Client, GatewayError
-from splitserve.rpc.session_messages import ChangeWorker
+from splitserve.protocol.session import ChangeWorker
 from tests.gateway.fake_coordinator import compute_tokens
 from tests.gateway.harness import SEED
 from tests.helpers import wait_until

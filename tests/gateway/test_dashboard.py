@@ -4,7 +4,7 @@ from urllib.parse import urlsplit
 
 from playwright.async_api import expect
 
-from splitserve.gateway.dashboard_routes import STATIC_FILES
+from splitserve.gateway.monitoring.dashboard_routes import STATIC_FILES
 from tests.browser import open_page, requires_browser, submit_text
 from tests.gateway.harness import read_error
 from tests.helpers import wait_until

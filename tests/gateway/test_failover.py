@@ -5,13 +5,8 @@ import time
 
 import pytest
 
-from splitserve.gateway.coordinators import HOLD_TIMEOUT_S, SILENCE_TIMEOUT_S
-from splitserve.rpc.session_messages import (
-    DeleteSession,
-    GetSession,
-    SessionUpdate,
-    SessionUpdates,
-)
+from splitserve.gateway.sessions.coordinators import HOLD_TIMEOUT_S, SILENCE_TIMEOUT_S
+from splitserve.protocol.session import DeleteSession, GetSession, SessionUpdate, SessionUpdates
 from tests.gateway.fake_coordinator import compute_tokens
 from tests.gateway.harness import SEED, TOKEN_COUNT, read_error
 from tests.helpers import wait_until

@@ -8,8 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from splitserve.gateway import monitor
-from splitserve.gateway.recovery import LagHistory, Restoration, describe_recovery
+from splitserve.gateway.monitoring import monitor
+from splitserve.gateway.monitoring.recovery import LagHistory, Restoration, describe_recovery
 from tests.gateway.harness import fetch_metrics
 from tests.gateway.test_client import run_command, start_command
 from tests.helpers import TIMEOUT_S, wait_until

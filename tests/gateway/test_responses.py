@@ -3,8 +3,8 @@
 import openai
 import pytest
 
-from splitserve.gateway.conversation import locate_messages
-from splitserve.gateway.metadata import get_prompt_ids
+from splitserve.gateway.openai.conversation import locate_messages
+from splitserve.gateway.sessions.metadata import get_prompt_ids
 from tests.gateway.fake_coordinator import CACHED_TOKEN_COUNT
 from tests.gateway.harness import fetch_metrics, read_error
 from tests.helpers import wait_until

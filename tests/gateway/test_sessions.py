@@ -7,7 +7,7 @@ import aiohttp
 import openai
 import pytest
 
-from splitserve.rpc.session_messages import FinishSession, Unsubscribe
+from splitserve.protocol.session import FinishSession, Unsubscribe
 from tests.gateway.fake_coordinator import CACHED_TOKEN_COUNT, compute_tokens
 from tests.gateway.harness import BODY, SEED, TOKEN_COUNT, Stream, fetch_metrics, read_error
 from tests.helpers import wait_until

@@ -9,6 +9,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from splitserve.protocol.worker import BlockHeader, ControlMessage, Step
 from splitserve.rpc import frame
 from splitserve.rpc.frame import (
     HEADER_SIZE,
@@ -18,7 +19,6 @@ from splitserve.rpc.frame import (
     ProtocolError,
     encode_frame,
 )
-from splitserve.rpc.worker_messages import BlockHeader, ControlMessage, Step
 from tests.helpers import flip_bit
 
 seeded = settings(derandomize=True, database=None, deadline=None, max_examples=200)

@@ -4,7 +4,7 @@ import itertools
 from array import array
 
 from splitserve.coordinator.interface import GatewayDisconnected, GatewayMessage
-from splitserve.rpc.session_messages import (
+from splitserve.protocol.session import (
     Accepted,
     DeleteSession,
     FinishSession,

@@ -4,12 +4,12 @@ import math
 from copy import deepcopy
 from dataclasses import dataclass
 
+from splitserve.clock import TICK_INTERVAL_S
 from splitserve.coordinator import interface as events
-from splitserve.coordinator.clock import TICK_INTERVAL_S
-from splitserve.coordinator.cluster_state import decode_cluster_record
 from splitserve.coordinator.core import CoordinatorCore
-from splitserve.coordinator.group_handle import GroupFailedError
-from splitserve.rpc.worker_messages import Hello
+from splitserve.coordinator.schedulers.client import GroupFailedError
+from splitserve.membership.cluster_state import decode_cluster_record
+from splitserve.protocol.worker import Hello
 from splitserve.tokenlog.entries import EpochAdvanced
 from splitserve.worker.interface import CommandError
 from tests.simulation.engine import Process, check_promise

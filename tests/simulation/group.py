@@ -3,16 +3,11 @@
 import math
 from dataclasses import dataclass
 
-from splitserve.coordinator.clock import TICK_INTERVAL_S
-from splitserve.coordinator.group_core import GroupCore
-from splitserve.coordinator.group_messages import (
-    GroupOutput,
-    RemoveReplica,
-    UpdateReplica,
-    WorkerDefect,
-)
+from splitserve.clock import TICK_INTERVAL_S
+from splitserve.protocol.scheduler import GroupOutput, RemoveReplica, UpdateReplica, WorkerDefect
+from splitserve.protocol.worker import Step, StepResult
 from splitserve.rpc.frame import Envelope
-from splitserve.rpc.worker_messages import Step, StepResult
+from splitserve.scheduler.core import GroupCore
 from tests.simulation.engine import Process, check_promise
 from tests.simulation.worker import alter_message
 

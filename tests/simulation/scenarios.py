@@ -6,8 +6,8 @@ import traceback
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-from splitserve.coordinator.replication import Replication
-from splitserve.rpc.session_messages import ChangeGroup
+from splitserve.placement.replication import Replication
+from splitserve.protocol.session import ChangeGroup
 from tests.simulation.engine import check_promise
 from tests.simulation.world import World
 

@@ -4,8 +4,8 @@ import dataclasses
 
 import pytest
 
-from splitserve.coordinator.admission import OUTAGE_GRACE_S, RECONNECTION_HOLD_S
-from splitserve.rpc.session_messages import GetSession, SessionSnapshot, Unsubscribe
+from splitserve.protocol.session import GetSession, SessionSnapshot, Unsubscribe
+from splitserve.sessions.admission.controller import OUTAGE_GRACE_S, RECONNECTION_HOLD_S
 from tests.simulation.test_group_races import replace_coordinator, start_session
 from tests.simulation.test_scripted_faults import RecordingGateway, create_world
 

@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from splitserve.coordinator import scheduler
-from splitserve.coordinator.pipeline import Pipeline
-from splitserve.coordinator.replication import Replication
-from splitserve.worker.chained_steps import ChainedSteps
+from splitserve.placement.replication import Replication
+from splitserve.scheduler import scheduler
+from splitserve.scheduler.batching.pipeline import Pipeline
+from splitserve.worker.execution.chained_steps import ChainedSteps
 from tests.simulation import client, scenarios
 from tests.simulation.world import World
 

@@ -5,10 +5,10 @@ Other faults first reset or silence the worker's connection, which leaves no ste
 
 import pytest
 
-from splitserve.coordinator.epochs import Epochs
 from splitserve.coordinator.interface import Tick
-from splitserve.coordinator.replication import Replication
-from splitserve.coordinator.scheduler import Scheduler
+from splitserve.membership.epochs import Epochs
+from splitserve.placement.replication import Replication
+from splitserve.scheduler.scheduler import Scheduler
 from tests.simulation.engine import ViolationError
 from tests.simulation.world import World
 

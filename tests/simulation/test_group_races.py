@@ -4,10 +4,9 @@ from array import array
 
 import msgspec
 
-from splitserve.coordinator.group_messages import CommandBatch, GroupOutput, RemoveReplica
-from splitserve.coordinator.replication import Replication
-from splitserve.rpc.frame import MAX_BODY_SIZE
-from splitserve.rpc.session_messages import (
+from splitserve.placement.replication import Replication
+from splitserve.protocol.scheduler import CommandBatch, GroupOutput, RemoveReplica
+from splitserve.protocol.session import (
     ChangeGroup,
     DeleteSession,
     GetSession,
@@ -15,6 +14,7 @@ from splitserve.rpc.session_messages import (
     SessionRequest,
     Unsubscribe,
 )
+from splitserve.rpc.frame import MAX_BODY_SIZE
 from splitserve.tensor.sampling import SamplingParams
 from tests.simulation.coordinator import SimulatedCoordinator
 from tests.simulation.test_scripted_faults import RecordingGateway, create_world

@@ -5,8 +5,8 @@ from array import array
 
 import pytest
 
-from splitserve.coordinator.replication import Replication
-from splitserve.rpc.session_messages import Accepted, ChangeGroup, OpenSession, SessionRequest
+from splitserve.placement.replication import Replication
+from splitserve.protocol.session import Accepted, ChangeGroup, OpenSession, SessionRequest
 from splitserve.tensor.sampling import SamplingParams
 from tests.simulation.model import BLOCK_SIZE, VOCAB_SIZE
 from tests.simulation.test_permanent_faults import measure_token_rate
@@ -17,7 +17,7 @@ from tests.simulation.world import World
 @pytest.fixture
 def world(monkeypatch):
     """Three groups with the largest pool, and no spare."""
-    monkeypatch.setattr("splitserve.coordinator.admission.LOAD_COST_TOKENS", 4 * BLOCK_SIZE)
+    monkeypatch.setattr("splitserve.sessions.admission.controller.LOAD_COST_TOKENS", 4 * BLOCK_SIZE)
     worlds = (World(seed, Replication.STREAM, (2,), (3,)) for seed in itertools.count())
     return next(
         world

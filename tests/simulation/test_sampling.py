@@ -5,18 +5,18 @@ from array import array
 
 import pytest
 
-from splitserve.coordinator.replication import Replication
-from splitserve.coordinator.sequence import Output, Sequence
-from splitserve.coordinator.validation import (
+from splitserve.placement.replication import Replication
+from splitserve.protocol.session import OpenSession, SessionRequest
+from splitserve.protocol.validation import (
     InvalidMessageError,
     ModelLimits,
     find_request_error,
     validate_logprobs,
 )
-from splitserve.coordinator.verifier import Outcome, compare_output
-from splitserve.rpc.session_messages import OpenSession, SessionRequest
+from splitserve.scheduler.sequence import Output, Sequence
+from splitserve.scheduler.verifier import Outcome, compare_output
 from splitserve.tensor.sampling import SamplingParams
-from splitserve.worker import sampling_records
+from splitserve.worker.execution import sampling_records
 from tests.simulation.model import generate_reference
 from tests.simulation.test_scripted_faults import RecordingGateway
 from tests.simulation.world import World

@@ -6,8 +6,8 @@ from array import array
 from msgspec.structs import replace
 
 from splitserve.coordinator.interface import GatewayMessage
-from splitserve.coordinator.replication import Replication
-from splitserve.rpc.session_messages import (
+from splitserve.placement.replication import Replication
+from splitserve.protocol.session import (
     DeleteSession,
     GetSession,
     OpenSession,
@@ -17,7 +17,7 @@ from splitserve.rpc.session_messages import (
     SessionUpdates,
     Unsubscribe,
 )
-from splitserve.rpc.worker_messages import DropBlocks
+from splitserve.protocol.worker import DropBlocks
 from splitserve.tensor.sampling import SamplingParams
 from splitserve.tokenlog.entries import SessionOpened
 from tests.simulation.coordinator import SimulatedCoordinator

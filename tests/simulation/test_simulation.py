@@ -3,10 +3,10 @@ import pytest
 from msgspec.structs import replace
 
 from splitserve.coordinator.commit_queue import CommitQueue
-from splitserve.coordinator.replication import Replication
-from splitserve.worker.kv_cache import KvCache
-from splitserve.worker.membership import Membership
-from splitserve.worker.peer_messages import KV_RANGE
+from splitserve.placement.replication import Replication
+from splitserve.protocol.peer import KV_RANGE
+from splitserve.worker.fencing import Membership
+from splitserve.worker.kv.cache import KvCache
 from tests.simulation.engine import ViolationError
 from tests.simulation.scenarios import run_seed
 from tests.simulation.world import World

@@ -2,11 +2,11 @@
 
 from msgspec.structs import replace
 
-from splitserve.rpc.worker_messages import Configure, Step, StepResult
+from splitserve.protocol.peer import KvAppend, KvReadReply
+from splitserve.protocol.worker import Configure, Step, StepResult
 from splitserve.worker.core import KV_STREAM_DELAY_S, TICK_INTERVAL_S, WorkerCore
+from splitserve.worker.fencing import Origin
 from splitserve.worker.interface import RunResult
-from splitserve.worker.membership import Origin
-from splitserve.worker.peer_messages import KvAppend, KvReadReply
 from tests.simulation.engine import Process
 from tests.simulation.model import HashDevice, create_layout
 

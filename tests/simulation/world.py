@@ -2,11 +2,12 @@
 
 import random
 
-from splitserve.coordinator.cluster_state import create_cluster_record, encode_cluster_record
 from splitserve.coordinator.interface import GatewayMessage, SessionsExpired
-from splitserve.coordinator.placement import Placement
-from splitserve.coordinator.settings import Settings, Topology
-from splitserve.rpc.session_messages import ChangeWorker
+from splitserve.membership.cluster_state import create_cluster_record, encode_cluster_record
+from splitserve.placement.planner import Placement
+from splitserve.placement.topology import Topology
+from splitserve.protocol.session import ChangeWorker
+from splitserve.settings import Settings
 from tests.simulation.client import CONTEXT_LENGTH, SimulatedClient
 from tests.simulation.coordinator import SimulatedCoordinator
 from tests.simulation.engine import Engine, Network, Process, check_promise

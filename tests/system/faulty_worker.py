@@ -15,12 +15,12 @@ from msgspec.structs import replace
 
 from splitserve import rpc
 from splitserve.cli.main import main
+from splitserve.protocol.peer import KvAppend, KvReadReply
+from splitserve.protocol.worker import Hello, Poll, SetTensor, Step, StepResult
 from splitserve.rpc.connection import RemoteError
 from splitserve.rpc.frame import FrameKind, encode_frame
-from splitserve.rpc.worker_messages import Hello, Poll, SetTensor, Step, StepResult
 from splitserve.tensor.cpu import CpuDevice
-from splitserve.worker.membership import Membership
-from splitserve.worker.peer_messages import KvAppend, KvReadReply
+from splitserve.worker.fencing import Membership
 from splitserve.worker.peers import PeerLinks
 from splitserve.worker.server import WorkerServer
 

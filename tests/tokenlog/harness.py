@@ -16,7 +16,7 @@ from pathlib import Path
 
 import psutil
 
-from splitserve.rpc.session_messages import SessionRequest
+from splitserve.protocol.session import SessionRequest
 from splitserve.rpc.tls import create_credentials
 from splitserve.tensor.sampling import SamplingParams
 from splitserve.tokenlog.election import win_election

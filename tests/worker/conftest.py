@@ -3,10 +3,10 @@ import asyncio
 import pytest
 
 from splitserve.tensor.cpu import CpuDevice
-from splitserve.worker.blob_store import BlobStore
-from splitserve.worker.checkpoint_file import CheckpointStore
-from splitserve.worker.checkpointer import Checkpointer
+from splitserve.worker.checkpoint.checkpointer import Checkpointer
+from splitserve.worker.checkpoint.file import CheckpointStore
 from splitserve.worker.server import WorkerServer
+from splitserve.worker.weights.blob_store import BlobStore
 from tests.worker.socket_harness import WorkerClient
 
 

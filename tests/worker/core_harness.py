@@ -5,7 +5,7 @@ from collections import deque
 import numpy as np
 from xxhash import xxh3_64_digest
 
-from splitserve.rpc.worker_messages import (
+from splitserve.protocol.worker import (
     BLOCK_STATE,
     NO_BLOCK,
     SEGMENT,
@@ -19,8 +19,8 @@ from splitserve.rpc.worker_messages import (
 )
 from splitserve.tensor.device import KvLayout
 from splitserve.worker.core import WorkerCore
+from splitserve.worker.fencing import Origin
 from splitserve.worker.interface import RunResult
-from splitserve.worker.membership import Origin
 
 LAYOUT = KvLayout(block_count=16, block_size=4, layer_count=1, head_count=1, head_size=2)
 HASH_SIZE = 8

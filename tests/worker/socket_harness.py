@@ -4,8 +4,7 @@ import asyncio
 
 from blake3 import blake3
 
-from splitserve.rpc.endpoint import Endpoint
-from splitserve.rpc.worker_messages import (
+from splitserve.protocol.worker import (
     AllocateBuffer,
     Configure,
     Data,
@@ -19,6 +18,7 @@ from splitserve.rpc.worker_messages import (
     Report,
     SetKvPool,
 )
+from splitserve.rpc.endpoint import Endpoint
 from tests.helpers import TIMEOUT_S
 from tests.worker.core_harness import decode_states
 

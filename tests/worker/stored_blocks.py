@@ -6,8 +6,8 @@ import random
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from splitserve.worker.blocks import SealedBlock
-from splitserve.worker.checkpoint_file import CheckpointStore
+from splitserve.worker.checkpoint.file import CheckpointStore
+from splitserve.worker.kv.blocks import SealedBlock
 from tests.helpers import flip_bit
 
 

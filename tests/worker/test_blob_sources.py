@@ -7,11 +7,12 @@ from collections import Counter
 import pytest
 
 from splitserve.model.loader import load_model
+from splitserve.protocol.worker import Data, FetchBlocks, ReadBlob
 from splitserve.rpc.connection import Connection
 from splitserve.rpc.endpoint import Endpoint
-from splitserve.rpc.worker_messages import Data, FetchBlocks, ReadBlob
-from splitserve.worker import blob_downloader, commands
-from splitserve.worker.blob_store import BLOB_DIRECTORY
+from splitserve.worker import commands
+from splitserve.worker.weights import blob_downloader
+from splitserve.worker.weights.blob_store import BLOB_DIRECTORY
 from tests.helpers import wait_until
 from tests.worker.core_harness import create_chain, create_step, list_keys
 

@@ -2,8 +2,8 @@ import pytest
 from blake3 import blake3
 
 from splitserve.errors import UserError
-from splitserve.worker.blob_store import BLOB_DIRECTORY, BlobStore
 from splitserve.worker.interface import CommandError
+from splitserve.worker.weights.blob_store import BLOB_DIRECTORY, BlobStore
 
 
 def store_blob(store, value, size=100):

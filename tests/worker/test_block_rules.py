@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from splitserve.rpc.worker_messages import (
+from splitserve.protocol.worker import (
     SEGMENT,
     BlockCopy,
     CopyBlocks,
@@ -10,8 +10,8 @@ from splitserve.rpc.worker_messages import (
     pack_records,
 )
 from splitserve.tensor.device import DeviceError, KvLayout
+from splitserve.worker.execution.step_queue import MAX_SUBMITTED_STEPS, MAX_WAITING_STEPS
 from splitserve.worker.interface import RunResult
-from splitserve.worker.step_queue import MAX_SUBMITTED_STEPS, MAX_WAITING_STEPS
 from tests.worker.core_harness import (
     LAYOUT,
     FakeNetwork,

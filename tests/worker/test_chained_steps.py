@@ -6,8 +6,8 @@ from array import array
 import pytest
 from msgspec.structs import replace
 
-from splitserve.rpc.worker_messages import ChainedStep, StepResult
-from splitserve.worker.chained_steps import EXPIRY_S
+from splitserve.protocol.worker import ChainedStep, StepResult
+from splitserve.worker.execution.chained_steps import EXPIRY_S
 from tests.worker.core_harness import FakeNetwork, compute_reference, create_chain, create_step
 
 CHAIN = create_chain([0])

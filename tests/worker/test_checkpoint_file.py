@@ -3,10 +3,10 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from splitserve.rpc.worker_messages import BlockHeader
+from splitserve.protocol.worker import BlockHeader
 from splitserve.tensor.device import KvLayout
-from splitserve.worker import checkpoint_file
-from splitserve.worker.checkpoint_file import CHECKPOINT_PATH, CheckpointStore
+from splitserve.worker.checkpoint import file as checkpoint_file
+from splitserve.worker.checkpoint.file import CHECKPOINT_PATH, CheckpointStore
 from tests.helpers import flip_bit
 from tests.worker.core_harness import create_chain
 from tests.worker.stored_blocks import (

@@ -8,10 +8,12 @@ import pytest
 from msgspec.structs import replace
 
 from splitserve.model.loader import load_model
+from splitserve.protocol.worker import BlockCopy, CopyBlocks, DropBlocks, SetKvPool, StepResult
 from splitserve.rpc.connection import RemoteError
-from splitserve.rpc.worker_messages import BlockCopy, CopyBlocks, DropBlocks, SetKvPool, StepResult
-from splitserve.worker import checkpoint_file, checkpointer, kv_cache
-from splitserve.worker.checkpoint_file import CheckpointFile
+from splitserve.worker.checkpoint import checkpointer
+from splitserve.worker.checkpoint import file as checkpoint_file
+from splitserve.worker.checkpoint.file import CheckpointFile
+from splitserve.worker.kv import cache as kv_cache
 from tests.helpers import TIMEOUT_S, wait_until
 from tests.worker.core_harness import create_chain, create_step, decode_states, list_keys
 from tests.worker.stored_blocks import create_blocks, flip_kv_bit, read_block, write_checkpoint

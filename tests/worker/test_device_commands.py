@@ -3,10 +3,7 @@ import random
 
 import pytest
 
-from splitserve.rpc.address import parse_address
-from splitserve.rpc.connection import RemoteError
-from splitserve.rpc.frame import encode_frame
-from splitserve.rpc.worker_messages import (
+from splitserve.protocol.worker import (
     AllocateBuffer,
     BlockCopy,
     CopyBlocks,
@@ -20,8 +17,11 @@ from splitserve.rpc.worker_messages import (
     SetKvPool,
     SetTensor,
 )
+from splitserve.rpc.address import parse_address
+from splitserve.rpc.connection import RemoteError
+from splitserve.rpc.frame import encode_frame
 from splitserve.tensor.device import KvLayout
-from splitserve.worker.blob_store import BLOB_DIRECTORY
+from splitserve.worker.weights.blob_store import BLOB_DIRECTORY
 from tests.worker.core_harness import create_chain
 from tests.worker.socket_harness import WorkerClient
 

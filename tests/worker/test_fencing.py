@@ -1,9 +1,9 @@
 import pytest
 from msgspec.structs import replace
 
-from splitserve.rpc.worker_messages import Hello
+from splitserve.protocol.worker import Hello
+from splitserve.worker.fencing import Origin
 from splitserve.worker.interface import CommandError
-from splitserve.worker.membership import Origin
 from tests.worker.core_harness import LAYOUT, FakeNetwork, create_chain, create_step
 
 CHAIN = create_chain([0, 1])

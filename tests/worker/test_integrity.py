@@ -3,12 +3,12 @@
 import pytest
 from blake3 import blake3
 
+from splitserve.protocol.worker import FetchBlocks, Scrub, SetKvPool, StepRejected
 from splitserve.rpc.connection import RemoteError
-from splitserve.rpc.worker_messages import FetchBlocks, Scrub, SetKvPool, StepRejected
 from splitserve.tensor.cpu import CpuDevice
 from splitserve.worker import scrubber
 from splitserve.worker.interface import CHUNK_BYTES
-from splitserve.worker.weights import WeightBuffers
+from splitserve.worker.weights.buffers import WeightBuffers
 from tests.helpers import wait_until
 from tests.worker.core_harness import (
     LAYOUT,

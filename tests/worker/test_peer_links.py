@@ -4,10 +4,10 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from splitserve.protocol.peer import Ping, ToWorker
+from splitserve.protocol.worker import Member
 from splitserve.rpc.endpoint import Endpoint
-from splitserve.rpc.worker_messages import Member
 from splitserve.worker import peers
-from splitserve.worker.peer_messages import Ping, ToWorker
 
 
 @pytest.fixture

@@ -9,9 +9,9 @@ from xxhash import xxh3_64_intdigest
 
 from splitserve.model.loader import load_model
 from splitserve.model.reference import Reference
+from splitserve.protocol.peer import KV_RANGE, KvAppend, KvPayload
+from splitserve.protocol.worker import SEGMENT, Done, FetchBlocks, pack_records
 from splitserve.rpc.connection import RemoteError
-from splitserve.rpc.worker_messages import SEGMENT, Done, FetchBlocks, pack_records
-from splitserve.worker.peer_messages import KV_RANGE, KvAppend, KvPayload
 from tests.helpers import flip_bit
 from tests.worker.core_harness import create_chain, create_step, list_keys
 from tests.worker.socket_harness import WorkerClient

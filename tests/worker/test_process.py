@@ -8,9 +8,9 @@ import time
 import pytest
 
 from splitserve.model.loader import load_model
-from splitserve.rpc.worker_messages import AllocateBuffer, GetTensor, StepResult
+from splitserve.protocol.worker import AllocateBuffer, GetTensor, StepResult
 from splitserve.tensor.self_test import EXPECTED_DIGEST
-from splitserve.worker.blob_store import BLOB_DIRECTORY
+from splitserve.worker.weights.blob_store import BLOB_DIRECTORY
 from tests.helpers import TIMEOUT_S
 from tests.worker.core_harness import create_chain, create_step
 from tests.worker.socket_harness import WorkerClient

@@ -3,17 +3,11 @@ import random
 
 import pytest
 
+from splitserve.protocol.peer import KvAppend, KvRead, KvReadReply
+from splitserve.protocol.worker import BlockCopy, CopyBlocks, DropBlocks, FetchBlocks, StepResult
 from splitserve.rpc import pacing
-from splitserve.rpc.worker_messages import (
-    BlockCopy,
-    CopyBlocks,
-    DropBlocks,
-    FetchBlocks,
-    StepResult,
-)
 from splitserve.tensor.device import KvLayout
-from splitserve.worker.kv_stream import ACK_INTERVAL_BYTES, MIN_WINDOW_BYTES
-from splitserve.worker.peer_messages import KvAppend, KvRead, KvReadReply
+from splitserve.worker.replication.stream import ACK_INTERVAL_BYTES, MIN_WINDOW_BYTES
 from tests.worker.core_harness import (
     LAYOUT,
     FakeNetwork,

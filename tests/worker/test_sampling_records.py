@@ -5,8 +5,8 @@ import zlib
 import pytest
 from msgspec.structs import replace
 
-from splitserve.rpc.worker_messages import SamplingDelta, StepRejected
-from splitserve.worker import sampling_records
+from splitserve.protocol.worker import SamplingDelta, StepRejected
+from splitserve.worker.execution import sampling_records
 from tests.worker.core_harness import FakeNetwork, create_chain, create_step
 
 

@@ -1,8 +1,8 @@
 import pytest
 from msgspec.structs import replace
 
+from splitserve.protocol.worker import AttachScheduler, Hello, Poll, SetKvPool
 from splitserve.rpc.connection import RemoteError
-from splitserve.rpc.worker_messages import AttachScheduler, Hello, Poll, SetKvPool
 from splitserve.tensor.device import KvLayout
 from tests.helpers import wait_until
 from tests.worker.socket_harness import WorkerClient

@@ -1,7 +1,7 @@
 import asyncio
 import time
 
-from splitserve.worker.step_time import PreciseTimer
+from splitserve.worker.execution.step_time import PreciseTimer
 
 
 async def test_callbacks_run_in_order_and_never_early():

@@ -9,7 +9,7 @@ import msgspec
 from splitserve.bench.history import HistoryWriter, StatusSample
 from splitserve.bench.target import Target
 from splitserve.errors import UserError
-from splitserve.rpc.session_messages import ShardStatus, WorkerStatus
+from splitserve.protocol.session import ShardStatus, WorkerStatus
 
 STATUS_INTERVAL_S = 0.25
 STATUS_TIMEOUT_S = 2.0

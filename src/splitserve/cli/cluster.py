@@ -15,8 +15,8 @@ from typer import Argument, Option
 from splitserve.cli.coordinator import REPLICATION_OPTION, FixedDeadlineOption
 from splitserve.cli.options import parse_size, run_node
 from splitserve.cluster.faults import Action, inject_fault
-from splitserve.coordinator.replication import Replication
 from splitserve.errors import UserError
+from splitserve.placement.replication import Replication
 
 app = typer.Typer(help="Run a cluster on this machine and inject faults.", no_args_is_help=True)
 

@@ -15,9 +15,10 @@ from splitserve.cli.options import (
     parse_list,
     run_node,
 )
-from splitserve.coordinator.replication import Replication
-from splitserve.coordinator.settings import DEFAULT_CONTEXT_LENGTH, Settings, Topology
 from splitserve.errors import UserError
+from splitserve.placement.replication import Replication
+from splitserve.placement.topology import DEFAULT_CONTEXT_LENGTH, Topology
+from splitserve.settings import Settings
 
 REPLICATION_OPTION = typer.Option(help="How a shard's copies are kept ready to take over.")
 FixedDeadlineOption = Annotated[

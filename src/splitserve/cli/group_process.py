@@ -5,7 +5,7 @@ import sys
 from pathlib import Path
 
 from splitserve.cli.options import configure_logging, load_credentials, run_node
-from splitserve.coordinator.group_server import GroupServer
+from splitserve.scheduler.server import GroupServer
 
 if __name__ == "__main__":
     configure_logging()

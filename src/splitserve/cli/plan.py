@@ -16,9 +16,9 @@ from splitserve.cli.coordinator import (
     build_topology,
 )
 from splitserve.cli.options import parse_list, parse_size
-from splitserve.coordinator.replication import Replication
-from splitserve.coordinator.settings import Settings
 from splitserve.errors import UserError
+from splitserve.placement.replication import Replication
+from splitserve.settings import Settings
 
 ACTIVATION_ELEMENT_BYTES = 4
 
@@ -54,11 +54,11 @@ def show_plan(
 ) -> None:
     """Show a model's placement, session capacity, link load and fault tolerance."""
     from splitserve.cli.plan_report import print_plan
-    from splitserve.coordinator.capacity import Capacity
     from splitserve.coordinator.config import validate_topology
-    from splitserve.coordinator.model_store import ModelStore
-    from splitserve.coordinator.placement import ShardSize, WorkerMemory, plan_placement
+    from splitserve.membership.provisioning.model_store import ModelStore
     from splitserve.model.outline import load_outline
+    from splitserve.placement.capacity import Capacity
+    from splitserve.placement.planner import ShardSize, WorkerMemory, plan_placement
     from splitserve.tensor.layout import WeightType
 
     link_bytes_per_second = parse_link_speed(link_speed) / 8

@@ -8,8 +8,8 @@ from rich.console import Console
 from rich.filesize import decimal as format_size
 from rich.table import Table
 
-from splitserve.coordinator.capacity import Capacity
-from splitserve.coordinator.placement import MAX_BLOCK_COUNT, Placement, ShardSize
+from splitserve.placement.capacity import Capacity
+from splitserve.placement.planner import MAX_BLOCK_COUNT, Placement, ShardSize
 
 
 def print_plan(

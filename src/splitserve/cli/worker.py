@@ -65,11 +65,11 @@ def run_worker(
     ] = None,
 ) -> None:
     """Run a worker. A coordinator gives it a shard."""
-    from splitserve.worker.blob_store import BlobStore
-    from splitserve.worker.checkpoint_file import CheckpointStore
-    from splitserve.worker.checkpointer import Checkpointer
+    from splitserve.worker.checkpoint.checkpointer import Checkpointer
+    from splitserve.worker.checkpoint.file import CheckpointStore
+    from splitserve.worker.execution.step_time import parse_step_time
     from splitserve.worker.server import WorkerServer, serve_worker
-    from splitserve.worker.step_time import parse_step_time
+    from splitserve.worker.weights.blob_store import BlobStore
 
     loaded_credentials = load_credentials(credentials)
     require_credentials(host, loaded_credentials)

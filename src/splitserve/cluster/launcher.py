@@ -36,7 +36,7 @@ _STATUS_TIMEOUT_S = 2.0
 _LOG_TAIL_LINES = 20
 _WARM_UP_NAME = "kernel-compiler"
 _WARM_UP_CODE = (
-    "import splitserve.worker.block_rules; from splitserve.tensor.cpu import CpuDevice; "
+    "import splitserve.worker.kv.block_rules; from splitserve.tensor.cpu import CpuDevice; "
     "CpuDevice(2**26, 1).run_self_test()"
 )
 

@@ -5,9 +5,9 @@ from pathlib import Path
 import msgspec
 
 from splitserve.cluster.profiles import PROFILES, derive_profile
-from splitserve.coordinator.settings import DEFAULT_CONTEXT_LENGTH
 from splitserve.errors import UserError
 from splitserve.model.loader import load_model
+from splitserve.placement.topology import DEFAULT_CONTEXT_LENGTH
 
 _DEFAULT_SHARD_COUNT = 6
 _DEFAULT_PORT = 8080

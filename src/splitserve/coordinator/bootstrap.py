@@ -3,19 +3,19 @@
 import asyncio
 import logging
 
-from splitserve.coordinator.cluster_state import (
+from splitserve.coordinator.config import CoordinatorConfig
+from splitserve.errors import UserError
+from splitserve.membership.cluster_state import (
     ClusterRecord,
     create_cluster_record,
     decode_cluster_record,
 )
-from splitserve.coordinator.config import CoordinatorConfig
-from splitserve.coordinator.model_store import ModelStore
-from splitserve.coordinator.placement import WorkerMemory, plan_placement
-from splitserve.coordinator.remote_device import RemoteDevice
-from splitserve.errors import UserError
+from splitserve.membership.provisioning.model_store import ModelStore
+from splitserve.membership.provisioning.remote_device import RemoteDevice
+from splitserve.placement.planner import WorkerMemory, plan_placement
+from splitserve.protocol.worker import Hello, WorkerInfo
 from splitserve.rpc.connection import RemoteError, RepliesOnly
 from splitserve.rpc.endpoint import Endpoint, describe_os_error
-from splitserve.rpc.worker_messages import Hello, WorkerInfo
 
 logger = logging.getLogger(__name__)
 

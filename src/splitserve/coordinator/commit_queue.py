@@ -3,7 +3,7 @@
 from collections import deque
 from collections.abc import Callable
 
-from splitserve.coordinator.clock import Clock
+from splitserve.clock import Clock
 from splitserve.coordinator.interface import Effects
 from splitserve.tokenlog.entries import LogEntry
 

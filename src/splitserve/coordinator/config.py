@@ -2,12 +2,13 @@
 
 from dataclasses import dataclass
 
-from splitserve.coordinator.replication import Replication
-from splitserve.coordinator.settings import Settings, Topology
 from splitserve.errors import UserError
 from splitserve.model.config import ModelConfig
+from splitserve.placement.replication import Replication
+from splitserve.placement.topology import Topology
 from splitserve.rpc.address import format_address, parse_address
 from splitserve.rpc.tls import Credentials, require_credentials
+from splitserve.settings import Settings
 
 
 @dataclass(frozen=True)

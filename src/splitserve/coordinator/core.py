@@ -5,23 +5,17 @@ It owns the sessions, the log and the membership. Each group's steps run in a `G
 
 from functools import partial
 
-from splitserve.coordinator import group_messages
+from splitserve.clock import Clock, IntervalTimer
 from splitserve.coordinator import interface as events
-from splitserve.coordinator.administration import change_group, change_worker
-from splitserve.coordinator.admission import Admission
-from splitserve.coordinator.channels import Channel
-from splitserve.coordinator.clock import Clock, IntervalTimer
-from splitserve.coordinator.cluster_state import ClusterRecord
 from splitserve.coordinator.commit_queue import CommitQueue
-from splitserve.coordinator.group_handle import GroupFailedError, GroupHandle, GroupTable
-from splitserve.coordinator.labelling import PAGE_SIZE, BlockLabeller
-from splitserve.coordinator.membership import Membership
-from splitserve.coordinator.sessions import SessionTable
-from splitserve.coordinator.settings import Settings
+from splitserve.coordinator.schedulers.client import GroupFailedError, GroupHandle, GroupTable
 from splitserve.coordinator.status import describe_cluster
-from splitserve.coordinator.validation import ModelLimits
 from splitserve.errors import UserError
-from splitserve.rpc.session_messages import (
+from splitserve.membership.administration import change_group, change_worker
+from splitserve.membership.cluster_state import ClusterRecord
+from splitserve.membership.membership import Membership
+from splitserve.protocol import scheduler as group_messages
+from splitserve.protocol.session import (
     Accepted,
     ChangeGroup,
     ChangeWorker,
@@ -30,6 +24,12 @@ from splitserve.rpc.session_messages import (
     Refused,
     Unsubscribe,
 )
+from splitserve.protocol.validation import ModelLimits
+from splitserve.sessions.admission.controller import Admission
+from splitserve.sessions.admission.labelling import PAGE_SIZE, BlockLabeller
+from splitserve.sessions.channels import Channel
+from splitserve.sessions.table import SessionTable
+from splitserve.settings import Settings
 
 REVIEW_INTERVAL_S = 0.1
 SESSION_REVIEW_INTERVAL_S = 0.25

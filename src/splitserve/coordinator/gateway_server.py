@@ -4,10 +4,10 @@ import itertools
 from collections.abc import Callable
 
 from splitserve.coordinator.interface import Event, GatewayDisconnected, GatewayMessage
-from splitserve.rpc.announcements import compress_announcement
+from splitserve.protocol.announcements import compress_announcement
+from splitserve.protocol.session import Announcement, OutageReport, ToGateway
 from splitserve.rpc.connection import Connection
 from splitserve.rpc.frame import Envelope
-from splitserve.rpc.session_messages import Announcement, OutageReport, ToGateway
 
 
 class GatewayServer:

@@ -1,25 +1,13 @@
 """The boundary of the I/O-free cores: the events that go in and the effects that come out."""
 
-from __future__ import annotations
-
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, NamedTuple, Protocol
+from typing import Protocol
 
-from splitserve.rpc.session_messages import ChannelMessage, ToGateway
-from splitserve.rpc.worker_messages import AttachScheduler, ControlMessage
+from splitserve.placement.topology import Slot
+from splitserve.protocol.scheduler import CommandBatch, GroupEvent, StartGroup
+from splitserve.protocol.session import ChannelMessage, ToGateway
 from splitserve.tokenlog.entries import LogEntry, StoredSession
-
-if TYPE_CHECKING:
-    from splitserve.coordinator.group_messages import CommandBatch, GroupEvent, StartGroup
-
-Route = tuple[int, ...]  # One worker id per shard.
-
-
-class Slot(NamedTuple):
-    group: int
-    shard: int
-    copy: int
 
 
 @dataclass(slots=True)
@@ -161,17 +149,3 @@ class Effects(Protocol):
     def load_session(self, session_id: str) -> None: ...
 
     def load_tags(self, tags: Sequence[int]) -> None: ...
-
-
-class GroupEffects(Protocol):
-    """As `Effects`, for a `GroupCore`."""
-
-    def connect_worker(self, worker_id: int, address: str, attachment: AttachScheduler) -> None:
-        """Keep a connection that the worker has accepted, and report each start and end of one."""
-
-    def release_worker(self, worker_id: int) -> None:
-        """Stop connecting to the worker, without any further event."""
-
-    def send_to_worker(self, worker_id: int, message: ControlMessage) -> None: ...
-
-    def send_to_coordinator(self, message: GroupEvent) -> None: ...

@@ -5,19 +5,22 @@ import gc
 import logging
 
 from splitserve.coordinator.config import CoordinatorConfig
+from splitserve.coordinator.election.leader_transfer import PreemptionMonitor
+from splitserve.coordinator.election.warm_endpoint import WarmEndpoint
 from splitserve.coordinator.gateway_server import GatewayServer
-from splitserve.coordinator.group_handle import GroupFailedError
-from splitserve.coordinator.group_pool import GroupProcessPool
-from splitserve.coordinator.heap_reserve import HeapReserve, estimate_takeover_bytes
 from splitserve.coordinator.interface import Event
-from splitserve.coordinator.model_store import ModelStore
-from splitserve.coordinator.preemption import PreemptionMonitor
+from splitserve.coordinator.schedulers.client import GroupFailedError
+from splitserve.coordinator.schedulers.process_pool import GroupProcessPool
 from splitserve.coordinator.term import Term
-from splitserve.coordinator.warm_endpoint import WarmEndpoint
 from splitserve.errors import UserError, get_first_error
+from splitserve.heap_reserve import HeapReserve
+from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.model.loader import Model
+from splitserve.placement.topology import Topology
+from splitserve.protocol.session import Announcement, ClusterStatus, FromGateway
 from splitserve.rpc.endpoint import Endpoint
-from splitserve.rpc.session_messages import Announcement, ClusterStatus, FromGateway
+from splitserve.settings import Settings
+from splitserve.tokenlog.chunks import TOKEN_SIZE
 from splitserve.tokenlog.election import win_election
 from splitserve.tokenlog.etcd import EtcdClient
 from splitserve.tokenlog.prefetch import SessionPrefetcher
@@ -28,6 +31,13 @@ logger = logging.getLogger(__name__)
 ANNOUNCEMENT_INTERVAL_S = 0.1
 LOG_CHECK_INTERVAL_S = 0.5
 GC_THRESHOLD = 50_000  # More objects than a commit keeps alive, so that they are freed unscanned.
+COPIES_PER_PROMPT = 4  # The request, the sequence, the frame to the group and the write buffer.
+MAX_RESERVED_BYTES = 512 * 2**20
+
+
+def estimate_takeover_bytes(topology: Topology, settings: Settings) -> int:
+    token_count = topology.group_count * settings.max_running * topology.context_length
+    return min(COPIES_PER_PROMPT * TOKEN_SIZE * token_count, MAX_RESERVED_BYTES)
 
 
 class CoordinatorServer:

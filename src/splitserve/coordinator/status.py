@@ -3,11 +3,10 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from splitserve.coordinator.admission import Admission
 from splitserve.coordinator.commit_queue import LOG_OUTAGE, CommitQueue
-from splitserve.coordinator.membership import Membership
-from splitserve.coordinator.worker_state import Worker
-from splitserve.rpc.session_messages import (
+from splitserve.membership.membership import Membership
+from splitserve.membership.worker_state import Worker
+from splitserve.protocol.session import (
     ClusterStatus,
     GroupState,
     GroupSummary,
@@ -15,6 +14,7 @@ from splitserve.rpc.session_messages import (
     WorkerState,
     WorkerStatus,
 )
+from splitserve.sessions.admission.controller import Admission
 
 COUNTER_NAMES = (
     "steps",

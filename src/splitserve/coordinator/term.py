@@ -5,19 +5,20 @@ import logging
 import time
 from collections.abc import Sequence
 
+from splitserve.clock import TICK_INTERVAL_S
 from splitserve.coordinator import interface as events
 from splitserve.coordinator.bootstrap import prepare_cluster_record
-from splitserve.coordinator.clock import TICK_INTERVAL_S
 from splitserve.coordinator.config import CoordinatorConfig
 from splitserve.coordinator.core import CoordinatorCore
 from splitserve.coordinator.gateway_server import GatewayServer
-from splitserve.coordinator.group_messages import CommandBatch, GroupEvent, StartGroup
-from splitserve.coordinator.group_pool import GroupProcess, GroupProcessPool
-from splitserve.coordinator.model_store import ModelStore
-from splitserve.coordinator.worker_client import ClientContext, WorkerClient
+from splitserve.coordinator.schedulers.process_pool import GroupProcess, GroupProcessPool
+from splitserve.membership.provisioning.model_store import ModelStore
+from splitserve.membership.provisioning.worker_client import ClientContext, WorkerClient
+from splitserve.placement.topology import Slot
+from splitserve.protocol.scheduler import CommandBatch, GroupEvent, StartGroup
+from splitserve.protocol.session import ToGateway
+from splitserve.protocol.worker import Hello
 from splitserve.rpc.endpoint import Endpoint
-from splitserve.rpc.session_messages import ToGateway
-from splitserve.rpc.worker_messages import Hello
 from splitserve.tokenlog.election import Leadership
 from splitserve.tokenlog.entries import LogEntry
 from splitserve.tokenlog.etcd import EtcdClient
@@ -146,7 +147,7 @@ class Term:
             client.close()
 
     def provision_worker(
-        self, worker_id: int, slot: events.Slot | None, sources: list[tuple[str, ...]]
+        self, worker_id: int, slot: Slot | None, sources: list[tuple[str, ...]]
     ) -> None:
         self._workers[worker_id].provision_worker(slot, sources)
 

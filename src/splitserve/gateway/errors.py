@@ -5,7 +5,7 @@ from typing import Any
 import msgspec
 from starlette.responses import JSONResponse
 
-from splitserve.rpc.session_messages import RefusalCode, Refused
+from splitserve.protocol.session import RefusalCode, Refused
 
 Json = dict[str, Any]
 

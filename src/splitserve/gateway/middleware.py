@@ -15,8 +15,8 @@ from starlette.datastructures import Headers
 from starlette.requests import ClientDisconnect, Request
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from splitserve.gateway.dashboard_routes import STATIC_FILES
 from splitserve.gateway.errors import ApiError
+from splitserve.gateway.monitoring.dashboard_routes import STATIC_FILES
 from splitserve.rpc.address import is_loopback
 
 ANONYMOUS_TENANT = "anonymous"

@@ -14,17 +14,17 @@ from fastapi import FastAPI, Request, Response
 from starlette.exceptions import HTTPException
 
 from splitserve.errors import UserError
-from splitserve.gateway.cluster_routes import ClusterRoutes
-from splitserve.gateway.coordinators import CoordinatorPool
-from splitserve.gateway.dashboard_routes import DashboardRoutes
 from splitserve.gateway.errors import ApiError
-from splitserve.gateway.event_stream import HttpProtocol, TokenWriter
 from splitserve.gateway.middleware import AccessMiddleware, RequestScopeMiddleware
-from splitserve.gateway.monitor import Monitor
-from splitserve.gateway.response_routes import ResponseRoutes
-from splitserve.gateway.session_routes import SessionRoutes
-from splitserve.gateway.sessions import SessionClient
-from splitserve.gateway.tokenizer_routes import TokenizerRoutes
+from splitserve.gateway.monitoring.cluster_routes import ClusterRoutes
+from splitserve.gateway.monitoring.dashboard_routes import DashboardRoutes
+from splitserve.gateway.monitoring.monitor import Monitor
+from splitserve.gateway.openai.completion_routes import SessionRoutes
+from splitserve.gateway.openai.response_routes import ResponseRoutes
+from splitserve.gateway.openai.tokenizer_routes import TokenizerRoutes
+from splitserve.gateway.sessions.coordinators import CoordinatorPool
+from splitserve.gateway.sessions.event_stream import HttpProtocol, TokenWriter
+from splitserve.gateway.sessions.operations import SessionClient
 from splitserve.model.request_fields import RequestError
 from splitserve.model.tokenizer import Tokenizer
 from splitserve.rpc.address import create_listen_error, format_address, is_loopback, parse_address

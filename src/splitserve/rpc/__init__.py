@@ -1,1 +1,1 @@
-"""Frames, messages and connections between nodes."""
+"""The transport between nodes: frames, connections and TLS."""

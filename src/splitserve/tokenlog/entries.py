@@ -5,7 +5,7 @@ from itertools import accumulate, compress
 
 import msgspec
 
-from splitserve.rpc.session_messages import FinishReason, SessionRequest
+from splitserve.protocol.session import FinishReason, SessionRequest
 
 
 class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False, tag_field="kind"):

@@ -7,7 +7,7 @@ import msgspec
 import xxhash
 
 from splitserve.errors import UserError
-from splitserve.rpc.session_messages import FinishReason, SessionRequest
+from splitserve.protocol.session import FinishReason, SessionRequest
 from splitserve.tokenlog.keys import DIGEST_SIZE
 
 FORMAT_VERSION = 1

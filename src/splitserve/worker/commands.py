@@ -6,9 +6,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
 
-from splitserve.rpc.connection import Connection
-from splitserve.rpc.endpoint import Endpoint
-from splitserve.rpc.worker_messages import (
+from splitserve.protocol.worker import (
     AllocateBuffer,
     CopyTensor,
     Data,
@@ -22,16 +20,18 @@ from splitserve.rpc.worker_messages import (
     SetKvPool,
     SetTensor,
 )
+from splitserve.rpc.connection import Connection
+from splitserve.rpc.endpoint import Endpoint
 from splitserve.tensor.device import Device, DeviceError
-from splitserve.worker.blob_loader import BlobLoader
-from splitserve.worker.blob_store import BlobStore
-from splitserve.worker.blocks import MAX_BLOCK_SIZE
-from splitserve.worker.checkpointer import Checkpointer
+from splitserve.worker.checkpoint.checkpointer import Checkpointer
 from splitserve.worker.core import WorkerCore
-from splitserve.worker.device_thread import DeviceThread
+from splitserve.worker.execution.device_thread import DeviceThread
 from splitserve.worker.interface import CommandError
+from splitserve.worker.kv.blocks import MAX_BLOCK_SIZE
 from splitserve.worker.peers import PeerLinks
-from splitserve.worker.weights import WeightBuffers
+from splitserve.worker.weights.blob_loader import BlobLoader
+from splitserve.worker.weights.blob_store import BlobStore
+from splitserve.worker.weights.buffers import WeightBuffers
 
 MAX_READ_BYTES = 4 * 2**20  # A reply is encoded on the event loop.
 MAX_BLOB_BYTES = 64 * 2**20

@@ -2,7 +2,8 @@
 
 import math
 
-from splitserve.rpc.worker_messages import (
+from splitserve.protocol.peer import PeerMessage, Ping
+from splitserve.protocol.worker import (
     ChainedStep,
     Configure,
     ControlMessage,
@@ -14,13 +15,12 @@ from splitserve.rpc.worker_messages import (
     StepResult,
 )
 from splitserve.tensor.device import KvLayout
-from splitserve.worker.blocks import BlockTable
+from splitserve.worker.execution.step_queue import StepQueue
+from splitserve.worker.fencing import Membership, Origin
 from splitserve.worker.interface import Effects, KvStorage, RunResult
-from splitserve.worker.kv_cache import KvCache
-from splitserve.worker.membership import Membership, Origin
-from splitserve.worker.peer_messages import PeerMessage, Ping
+from splitserve.worker.kv.blocks import BlockTable
+from splitserve.worker.kv.cache import KvCache
 from splitserve.worker.replica import KvReplica
-from splitserve.worker.step_queue import StepQueue
 
 TICK_INTERVAL_S = 0.02
 # Sent at once, KV would take the CPU and the link from the step that has just left.

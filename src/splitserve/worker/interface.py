@@ -6,9 +6,9 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from splitserve.rpc.worker_messages import WorkerEvent
+from splitserve.protocol.peer import PeerMessage
+from splitserve.protocol.worker import WorkerEvent
 from splitserve.tensor.device import Batch, DeviceError
-from splitserve.worker.peer_messages import PeerMessage
 
 CHUNK_BYTES = 256 * 2**10  # What background work copies or hashes before it yields the event loop.
 

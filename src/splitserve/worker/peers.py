@@ -3,11 +3,11 @@
 import asyncio
 from collections.abc import Iterable
 
+from splitserve.protocol.peer import PeerMessage
+from splitserve.protocol.worker import Member, SetTensor
 from splitserve.rpc.connection import Connection
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.frame import Envelope
-from splitserve.rpc.worker_messages import Member, SetTensor
-from splitserve.worker.peer_messages import PeerMessage
 
 REQUEST_TIMEOUT_S = 2.0
 # A new coordinator lists its members one by one, and a reconnection would lose their first steps.

@@ -1,20 +1,14 @@
 """One KV pool with its replication: applies the messages that read or change blocks."""
 
+from splitserve.protocol.peer import KvAck, KvAppend, KvPayload, KvRead, KvReadReply
+from splitserve.protocol.worker import CopyBlocks, DropBlocks, FetchBlocks, Member
 from splitserve.rpc.pacing import MAX_REQUEST_BYTES
-from splitserve.rpc.worker_messages import CopyBlocks, DropBlocks, FetchBlocks, Member
-from splitserve.worker.block_rules import count_range_tokens
+from splitserve.worker.fencing import Membership, Origin
 from splitserve.worker.interface import Effects
-from splitserve.worker.kv_cache import KvCache
-from splitserve.worker.kv_fetch import KvFetcher
-from splitserve.worker.kv_stream import KvStreamer
-from splitserve.worker.membership import Membership, Origin
-from splitserve.worker.peer_messages import (
-    KvAck,
-    KvAppend,
-    KvPayload,
-    KvRead,
-    KvReadReply,
-)
+from splitserve.worker.kv.block_rules import count_range_tokens
+from splitserve.worker.kv.cache import KvCache
+from splitserve.worker.replication.fetch import KvFetcher
+from splitserve.worker.replication.stream import KvStreamer
 
 
 class KvReplica:

@@ -9,8 +9,8 @@ from collections.abc import Callable, Iterable, Iterator
 from splitserve.tensor.device import Device, DeviceError
 from splitserve.worker.core import WorkerCore
 from splitserve.worker.interface import DefectError
-from splitserve.worker.kv_cache import BlockUnavailableError, KvCache
-from splitserve.worker.weights import WeightBuffers
+from splitserve.worker.kv.cache import BlockUnavailableError, KvCache
+from splitserve.worker.weights.buffers import WeightBuffers
 
 logger = logging.getLogger(__name__)
 

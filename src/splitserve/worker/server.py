@@ -8,12 +8,8 @@ import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 
-from splitserve.rpc.address import format_address
-from splitserve.rpc.connection import Connection, RemoteError
-from splitserve.rpc.endpoint import Endpoint
-from splitserve.rpc.frame import Envelope
-from splitserve.rpc.tls import Credentials
-from splitserve.rpc.worker_messages import (
+from splitserve.protocol.peer import PeerMessage, ToWorker
+from splitserve.protocol.worker import (
     AttachScheduler,
     Configure,
     ControlMessage,
@@ -28,19 +24,23 @@ from splitserve.rpc.worker_messages import (
     WorkerEvent,
     WorkerInfo,
 )
+from splitserve.rpc.address import format_address
+from splitserve.rpc.connection import Connection, RemoteError
+from splitserve.rpc.endpoint import Endpoint
+from splitserve.rpc.frame import Envelope
+from splitserve.rpc.tls import Credentials
 from splitserve.tensor.device import Batch, Device, DeviceError
-from splitserve.worker.blob_store import BlobStore
-from splitserve.worker.checkpointer import Checkpointer
+from splitserve.worker.checkpoint.checkpointer import Checkpointer
 from splitserve.worker.commands import CommandExecutor
 from splitserve.worker.core import KV_STREAM_DELAY_S, TICK_INTERVAL_S, WorkerCore
-from splitserve.worker.device_thread import DeviceThread
+from splitserve.worker.execution.device_thread import DeviceThread
+from splitserve.worker.execution.step_time import StepTime
+from splitserve.worker.fencing import Origin
 from splitserve.worker.interface import CommandError, RunResult
-from splitserve.worker.membership import Origin
-from splitserve.worker.peer_messages import PeerMessage, ToWorker
 from splitserve.worker.peers import PeerLinks
 from splitserve.worker.scrubber import Scrubber
-from splitserve.worker.step_time import StepTime
-from splitserve.worker.weights import WeightBuffers
+from splitserve.worker.weights.blob_store import BlobStore
+from splitserve.worker.weights.buffers import WeightBuffers
 
 logger = logging.getLogger(__name__)
 

@@ -1,0 +1,1 @@
+"""What a standby does to take over from the active coordinator."""

@@ -1,0 +1,1 @@
+"""Status, metrics, events and the dashboard."""

@@ -1,0 +1,119 @@
+"""The routes that describe the model and the cluster, and change its workers."""
+
+import time
+from typing import Any, Literal
+
+from fastapi import APIRouter, Request, Response
+from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
+
+from splitserve.errors import UserError
+from splitserve.gateway.errors import ApiError, JsonResponse
+from splitserve.gateway.monitoring.metrics import Metrics
+from splitserve.gateway.openai import requests
+from splitserve.gateway.sessions.coordinators import Command, CoordinatorPool
+from splitserve.model.tokenizer import Tokenizer
+from splitserve.protocol.session import ChangeGroup, ChangeWorker
+from splitserve.rpc.address import parse_address
+
+_WORKER_ACTIONS: tuple[Literal["add", "drain", "remove"], ...] = ("add", "drain", "remove")
+_GROUP_ACTIONS: tuple[Literal["add", "drain"], ...] = ("add", "drain")
+
+
+class ClusterRoutes:
+    def __init__(self, pool: CoordinatorPool, tokenizer: Tokenizer, metrics: Metrics) -> None:
+        self._pool = pool
+        self._tokenizer = tokenizer
+        self._metrics = metrics
+        self._start_time = int(time.time())
+
+    def add_routes(self, router: APIRouter) -> None:
+        router.get("/v1/models")(self.list_models)
+        router.get("/v1/models/{name:path}")(self.get_model)
+        router.get("/status")(self.get_status)
+        router.get("/health")(self.check_health)
+        router.get("/metrics")(self.get_metrics)
+        router.post("/admin/workers/{name}/{action}")(self.change_worker)
+        router.post("/admin/groups/{index}/{action}")(self.change_group)
+
+    async def list_models(self) -> Response:
+        return JsonResponse({"object": "list", "data": [self._describe_model()]})
+
+    async def get_model(self, name: str) -> Response:
+        requests.check_model(name, self._tokenizer)
+        return JsonResponse(self._describe_model())
+
+    async def get_status(self) -> Response:
+        body: dict[str, Any] = {
+            "state": "unavailable",
+            "reason": None,
+            "degraded_roles": [],
+            "model": self._tokenizer.name,
+            "coordinator": None,
+            "log_leader": self._pool.get_log_leader(),
+            "epoch": 0,
+            "eviction_count": 0,
+            "groups": [],
+            "shards": [],
+            "workers": [],
+        }
+        if announcement := self._pool.last_active:
+            body["coordinator"] = announcement.name
+            status = self._pool.get_status() or announcement.status
+            body |= {field: getattr(status, field) for field in body if hasattr(status, field)}
+        if outage := self._pool.get_outage():
+            body |= {"state": "unavailable", "reason": outage.message, "coordinator": None}
+        return JsonResponse(body)
+
+    async def check_health(self) -> Response:
+        # This route needs no key, so it does not name nodes or models.
+        status = self._pool.get_status()
+        if status is None or status.state == "unavailable":
+            outage = self._pool.get_outage()
+            code = outage.code if outage else "redundancy_exhausted"
+            raise ApiError(503, code, "new sessions cannot be served; /status has the reason")
+        return JsonResponse({"state": status.state})
+
+    async def get_metrics(self) -> Response:
+        return Response(generate_latest(self._metrics.registry), media_type=CONTENT_TYPE_LATEST)
+
+    async def change_worker(self, request: Request, name: str, action: str) -> Response:
+        known_action = next((known for known in _WORKER_ACTIONS if known == action), None)
+        if known_action is None:
+            raise requests.create_value_error("action", "add, drain or remove", action)
+        address = _get_address(requests.parse_body(await request.body() or b"{}"))
+        command = Command(
+            self._pool, lambda channel: ChangeWorker(channel, known_action, name, address)
+        )
+        await command.wait_for_reply()
+        return JsonResponse({"name": name, "action": action})
+
+    async def change_group(self, index: str, action: str) -> Response:
+        known_action = next((known for known in _GROUP_ACTIONS if known == action), None)
+        if known_action is None:
+            raise requests.create_value_error("action", "add or drain", action)
+        number = requests.parse_position("index", index)
+        command = Command(self._pool, lambda channel: ChangeGroup(channel, known_action, number))
+        await command.wait_for_reply()
+        return JsonResponse({"index": number, "action": action})
+
+    def _describe_model(self) -> dict[str, Any]:
+        return {
+            "id": self._tokenizer.name,
+            "object": "model",
+            "created": self._start_time,
+            "owned_by": "splitserve",
+            "max_model_len": (self._pool.last_active or self._tokenizer).context_length,
+        }
+
+
+def _get_address(body: dict[str, Any]) -> str | None:
+    address = body.get("address")
+    if address is None:
+        return None
+    if not isinstance(address, str):
+        raise requests.create_value_error("address", "a string", address)
+    try:
+        parse_address(address)
+    except UserError as error:
+        raise ApiError(400, "invalid_value", str(error), "address") from None
+    return address

@@ -1,0 +1,169 @@
+"""The recent history of the cluster as one gateway saw it, for its log, dashboard and CLI.
+
+It samples values that the gateway already has, so it adds no work per token.
+"""
+
+import asyncio
+import logging
+import math
+import time
+from collections import deque
+from typing import NoReturn
+
+import msgspec
+
+from splitserve.gateway.monitoring.events import Severity, describe_changes
+from splitserve.gateway.monitoring.metrics import Metrics
+from splitserve.gateway.monitoring.recovery import (
+    RATE_WINDOWS_S,
+    LagHistory,
+    Restoration,
+    describe_recovery,
+)
+from splitserve.gateway.sessions.coordinators import CoordinatorPool
+from splitserve.protocol.session import ClusterState, ClusterStatus, WorkerState
+
+logger = logging.getLogger(__name__)
+
+STATUS_INTERVAL_S = 0.1
+TRAFFIC_INTERVAL_S = 1.0
+RECOVERY_LOG_INTERVAL_S = 5.0
+TAKEOVER_TIMEOUT_S = 2.0  # A new coordinator reports each worker as down until it has connected.
+MAX_EVENT_COUNT = 100
+MAX_SAMPLE_COUNT = 120
+
+_SEVERITIES: dict[ClusterState, Severity] = {
+    "healthy": "info",
+    "degraded": "warning",
+    "unavailable": "critical",
+}
+
+
+class Event(msgspec.Struct):
+    time: float  # Unix time.
+    severity: Severity
+    message: str
+
+
+class TrafficSample(msgspec.Struct):
+    time: float  # Unix time at the end of the interval.
+    state: ClusterState
+    tokens_per_s: float
+    mean_gap_s: float
+    longest_stall_s: float  # Of the stalls that ended in the interval, or 0.
+
+
+class Activity(msgspec.Struct):
+    """The body of /activity. Lists are oldest first."""
+
+    time: float
+    recovery: str | None
+    restorations: dict[str, Restoration]
+    gauges: dict[str, float]
+    events: list[Event]
+    samples: list[TrafficSample]
+
+
+class Monitor:
+    def __init__(self, pool: CoordinatorPool) -> None:
+        self.metrics = Metrics(pool)
+        self._pool = pool
+        self._events: deque[Event] = deque(maxlen=MAX_EVENT_COUNT)
+        self._samples: deque[TrafficSample] = deque(maxlen=MAX_SAMPLE_COUNT)
+        self._state: ClusterState | None = None
+        self._degraded_roles: set[str] = set()
+        self._term = 0
+        self._takeover_ends_at = -math.inf
+        self._last_status: ClusterStatus | None = None  # Kept through an outage.
+        self._lags: dict[tuple[str, WorkerState], LagHistory] = {}
+        self._restorations: dict[str, Restoration] = {}
+        self._recovery: str | None = None
+        self._logged_recovery: str | None = None
+        self._recovery_logged_at = -math.inf
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._watch_status())
+            tasks.create_task(self._sample_traffic())
+
+    def get_activity(self) -> Activity:
+        status = self._pool.get_status()
+        return Activity(
+            time=time.time(),
+            recovery=self._recovery,
+            restorations=self._restorations,
+            gauges=status.gauges if status else {},
+            events=list(self._events),
+            samples=list(self._samples),
+        )
+
+    async def _watch_status(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(STATUS_INTERVAL_S)
+            status, now = self._pool.get_status(), time.monotonic()
+            self._record_changes(status, now)
+            self._estimate_recovery(status, now)
+            self._log_recovery(now)
+
+    async def _sample_traffic(self) -> NoReturn:
+        tokens = self.metrics.tokens
+        while True:
+            start_time, token_count = time.monotonic(), tokens.token_count
+            gap_count, gap_sum_s = sum(tokens.gap_counts), tokens.gap_sum_s
+            await asyncio.sleep(TRAFFIC_INTERVAL_S)
+            rate = (tokens.token_count - token_count) / (time.monotonic() - start_time)
+            mean_gap_s = (tokens.gap_sum_s - gap_sum_s) / max(sum(tokens.gap_counts) - gap_count, 1)
+            stall_s = self.metrics.stalls.pop_maximum()
+            state = self._state or "unavailable"
+            self._samples.append(TrafficSample(time.time(), state, rate, mean_gap_s, stall_s))
+
+    def _record_changes(self, status: ClusterStatus | None, now: float) -> None:
+        if (active := self._pool.last_active) and active.term != self._term:
+            self._term, self._takeover_ends_at = active.term, now + TAKEOVER_TIMEOUT_S
+            self._add_event("info", f"{active.name} is the active coordinator")
+        if status is None:
+            self._record_state("unavailable", str(self._pool.get_outage()), set())
+            return
+        if status.state != "unavailable" and "worker" not in status.degraded_roles:
+            self._takeover_ends_at = now
+        if now >= self._takeover_ends_at:
+            for severity, message in describe_changes(self._last_status or status, status):
+                self._add_event(severity, message)
+            self._last_status = status
+            self._record_state(status.state, status.reason, set(status.degraded_roles))
+
+    def _record_state(self, state: ClusterState, reason: str | None, roles: set[str]) -> None:
+        if state != self._state or roles - self._degraded_roles:
+            cause = f": {reason}" if reason else ""
+            self._add_event(_SEVERITIES[state], f"the cluster is {state}{cause}")
+        self._state, self._degraded_roles = state, roles
+
+    def _add_event(self, severity: Severity, message: str) -> None:
+        self._events.append(Event(time.time(), severity, message))
+        logger.log(logging.INFO if severity == "info" else logging.WARNING, "%s", message)
+
+    def _estimate_recovery(self, status: ClusterStatus | None, now: float) -> None:
+        lags: dict[tuple[str, WorkerState], int] = {
+            (w.name, w.state): w.missing_weight_bytes if w.state == "loading" else w.lag_tokens
+            for w in (status.workers if status else ())
+            if w.state in RATE_WINDOWS_S
+        }
+        self._lags = {
+            (name, state): self._lags.get((name, state)) or LagHistory(RATE_WINDOWS_S[state])
+            for name, state in lags
+        }
+        self._restorations = {}
+        for (name, state), history in self._lags.items():
+            history.add_sample(now, lags[name, state])
+            self._restorations[name] = history.estimate_restoration()
+        self._recovery = None
+        if status and now >= self._takeover_ends_at:
+            self._recovery = describe_recovery(status, self._restorations)
+
+    def _log_recovery(self, now: float) -> None:
+        is_due = now - self._recovery_logged_at >= RECOVERY_LOG_INTERVAL_S
+        if self._recovery is None:
+            self._logged_recovery = None
+        elif is_due and self._recovery != self._logged_recovery:
+            self._logged_recovery, self._recovery_logged_at = self._recovery, now
+            logger.info("%s", self._recovery)

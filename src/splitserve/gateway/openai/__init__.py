@@ -1,0 +1,1 @@
+"""OpenAI's API: requests, routes and response encodings."""

@@ -1,0 +1,184 @@
+"""The objects and stream chunks of OpenAI's completions and chat completions."""
+
+import asyncio
+from collections.abc import Collection, Sequence
+
+import msgspec
+
+from splitserve.gateway.errors import ApiError, Json
+from splitserve.gateway.sessions.ids import format_completion_id
+from splitserve.gateway.sessions.metadata import get_prompt_ids
+from splitserve.gateway.sessions.operations import Choice
+from splitserve.gateway.sessions.reader import SessionReader
+from splitserve.model.logprobs import LogprobFormatter, Logprobs
+
+END_POSITION = "end"  # In the event id of several choices: this choice's final chunk was sent.
+LOGPROB_BATCH_SIZE = 16  # Tokens formatted in one turn of the event loop.
+
+_encode_json = msgspec.json.Encoder().encode
+
+
+class CompletionEncoder:
+    """Encodes only data events: stock OpenAI clients fail on comments and named events here."""
+
+    def __init__(
+        self, readers: Sequence[SessionReader], ended_indices: Collection[int] = ()
+    ) -> None:
+        """`readers` has one reader per choice."""
+        self._readers = readers
+        self._ended_indices = set(ended_indices)
+        self._metadata = metadata = readers[0].metadata
+        request = readers[0].snapshot.request
+        self._header = {
+            "id": format_completion_id(request.session_id, len(readers)),
+            "object": "chat.completion.chunk" if metadata.chat else "text_completion",
+            "created": metadata.created,
+            "model": metadata.model,
+            "seed": request.sampling.seed,
+        }
+        self._templates = [self._build_template(index) for index in range(len(readers))]
+
+    async def build_completion(self, texts: Sequence[str]) -> Json:
+        """Return the response to a request without `stream`."""
+        choices = []
+        for index, reader in enumerate(self._readers):
+            token_ids = reader.snapshot.token_ids[: reader.position]
+            chunk = self._build_final_chunk(index, texts[index], token_ids)
+            self._add_opening_fields(chunk)
+            if formatter := reader.logprob_formatter:
+                chunk["choices"][0]["logprobs"] = await _encode_logprobs(formatter, reader.position)
+            choices += chunk["choices"]
+        if self._metadata.chat:
+            chunk["object"] = "chat.completion"
+            for choice in choices:
+                choice["message"] = choice.pop("delta")
+        usage = self._build_usage()
+        return chunk | {"position": usage["completion_tokens"], "choices": choices, "usage": usage}
+
+    def build_summary(self) -> Json:
+        """The status is that of the first choice that has not completed, if there is one."""
+        choices = [_summarize_choice(reader) for reader in self._readers]
+        status = min(choices, key=lambda c: (bool(c["finish_reason"]), c["status"] == "completed"))
+        usage = self._build_usage()
+        totals = {"position": usage["completion_tokens"], "usage": usage, "choices": choices}
+        return self._header | {"object": "session"} | status | totals
+
+    # EventEncoder
+
+    def encode_start(self, choice: Choice) -> bytes:
+        chunk = self._build_status_chunk(choice)
+        if choice.reader.position == 0:
+            self._add_opening_fields(chunk)
+        return self._encode_event(chunk)
+
+    def encode_tokens(self, choice: Choice) -> bytes:
+        if formatter := choice.reader.logprob_formatter:
+            return self._encode_tokens_with_logprobs(choice, formatter)
+        text, token_ids = choice.reader.read_batch()
+        position = b"%d" % choice.reader.position
+        event_id = position if len(self._templates) == 1 else self._format_event_id()
+        template = self._templates[choice.index]
+        if self._metadata.return_token_ids:
+            return template % (event_id, position, _encode_json(text), _encode_json(token_ids))
+        return template % (event_id, position, _encode_json(text))
+
+    def encode_status(self, choice: Choice) -> bytes:
+        return self._encode_event(self._build_status_chunk(choice))
+
+    def encode_finish(self, choice: Choice) -> bytes:
+        is_last = len(self._ended_indices) == len(self._readers) - 1
+        if not is_last:  # So a resumed stream always has a choice, and ends as every stream does.
+            self._ended_indices.add(choice.index)
+        # The final chunk never has tokens, so it is the same wherever the stream was resumed.
+        events = self._encode_event(self._build_final_chunk(choice.index, "", []))
+        if not is_last:
+            return events
+        if self._metadata.include_usage:
+            usage = self._build_usage()
+            totals = {"position": usage["completion_tokens"], "choices": [], "usage": usage}
+            events += self._encode_event(self._header | totals)
+        return events + b"data: [DONE]\n\n"
+
+    def encode_error(self, error: ApiError) -> bytes:
+        return b"data: %b\n\n" % _encode_json(error.build_body())
+
+    def _encode_tokens_with_logprobs(self, choice: Choice, formatter: LogprobFormatter) -> bytes:
+        reader, start = choice.reader, choice.reader.position
+        text, token_ids = reader.read_batch(LOGPROB_BATCH_SIZE)
+        chunk = self._build_chunk(choice.index, reader.position, text, token_ids)
+        chunk["choices"][0]["logprobs"] = formatter.format_range(start, reader.position)
+        return self._encode_event(chunk)
+
+    def _encode_event(self, chunk: Json) -> bytes:
+        return b"id: %b\ndata: %b\n\n" % (self._format_event_id(), _encode_json(chunk))
+
+    def _format_event_id(self) -> bytes:
+        return ",".join(
+            END_POSITION if index in self._ended_indices else str(reader.position)
+            for index, reader in enumerate(self._readers)
+        ).encode()
+
+    def _build_template(self, index: int) -> bytes:
+        """Return a token chunk's event with `%b` for its id, position, text and token ids."""
+        placeholder = msgspec.Raw(b"\0")  # JSON has no other null byte.
+        data = _encode_json(self._build_chunk(index, placeholder, placeholder, placeholder))
+        return b"id: %%b\ndata: %b\n\n" % data.replace(b"%", b"%%").replace(b"\0", b"%b")
+
+    def _build_chunk(self, index: int, position: object, text: object, token_ids: object) -> Json:
+        choice: Json = {"index": index, "logprobs": None, "finish_reason": None}
+        if self._metadata.chat:
+            choice["delta"] = {"content": text}
+        else:
+            choice["text"] = text
+        if self._metadata.return_token_ids:
+            choice["token_ids"] = token_ids
+        return {**self._header, "position": position, "choices": [choice]}
+
+    def _build_status_chunk(self, choice: Choice) -> Json:
+        reader = choice.reader
+        return self._build_chunk(choice.index, reader.position, "", []) | reader.get_pause_fields()
+
+    def _build_final_chunk(self, index: int, text: str, token_ids: list[int]) -> Json:
+        reader = self._readers[index]
+        chunk = self._build_chunk(index, reader.position, text + reader.flush_text(), token_ids)
+        chunk["choices"][0]["finish_reason"] = reader.finish_reason
+        return chunk
+
+    def _add_opening_fields(self, chunk: Json) -> None:
+        choice = chunk["choices"][0]
+        if self._metadata.chat:
+            choice["delta"]["role"] = "assistant"
+        if self._metadata.return_token_ids:
+            parent = chunk if self._metadata.chat else choice  # As in vLLM.
+            parent["prompt_token_ids"] = get_prompt_ids(self._readers[0].snapshot.request).tolist()
+
+    def _build_usage(self) -> Json:
+        first = self._readers[0]  # As at OpenAI, the prompt counts once.
+        token_count = sum(reader.position for reader in self._readers)
+        return {
+            "prompt_tokens": first.prompt_length,
+            "completion_tokens": token_count,
+            "total_tokens": first.prompt_length + token_count,
+            "prompt_tokens_details": {"cached_tokens": first.snapshot.cached_token_count},
+        }
+
+
+async def _encode_logprobs(formatter: LogprobFormatter, token_count: int) -> Logprobs:
+    """Encode a whole answer's items in batches: it can have 100,000 alternatives."""
+    logprobs = formatter.format_range(0, 0)
+    for start in range(0, token_count, LOGPROB_BATCH_SIZE):
+        end = min(start + LOGPROB_BATCH_SIZE, token_count)
+        for name, items in formatter.format_range(start, end).items():
+            logprobs[name] += [msgspec.Raw(_encode_json(item)) for item in items]
+        await asyncio.sleep(0)
+    return logprobs
+
+
+def _summarize_choice(reader: SessionReader) -> Json:
+    summary = {"position": reader.position, "finish_reason": reader.finish_reason, "reason": None}
+    if reader.finish_reason is None:
+        return {"status": "running", **summary, **reader.get_pause_fields()}
+    return {
+        "status": "cancelled" if reader.finish_reason == "cancelled" else "completed",
+        **summary,
+    }

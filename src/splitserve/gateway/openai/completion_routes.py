@@ -1,0 +1,113 @@
+"""The routes that create completions, and read, cancel and delete their sessions."""
+
+from collections.abc import Sequence
+
+from fastapi import APIRouter, Request, Response
+
+from splitserve.gateway.errors import JsonResponse
+from splitserve.gateway.openai import requests
+from splitserve.gateway.openai.completion_encoder import END_POSITION, CompletionEncoder
+from splitserve.gateway.sessions.coordinators import CoordinatorPool
+from splitserve.gateway.sessions.event_stream import EventStream
+from splitserve.gateway.sessions.ids import parse_completion_id
+from splitserve.gateway.sessions.operations import SessionClient, wait_for_texts
+from splitserve.gateway.sessions.reader import SessionReader
+from splitserve.model.request_fields import get_flag
+from splitserve.model.tokenizer import Tokenizer
+
+
+class SessionRoutes:
+    def __init__(
+        self, pool: CoordinatorPool, tokenizer: Tokenizer, sessions: SessionClient
+    ) -> None:
+        self._pool = pool
+        self._tokenizer = tokenizer
+        self._sessions = sessions
+
+    def add_routes(self, router: APIRouter) -> None:
+        router.post("/v1/completions")(self.create_completion)
+        router.post("/v1/chat/completions")(self.create_chat_completion)
+        router.get("/v1/sessions/{completion_id}")(self.get_session)
+        router.get("/v1/sessions/{completion_id}/stream")(self.resume_stream)
+        router.post("/v1/sessions/{completion_id}/cancel")(self.cancel_session)
+        router.delete("/v1/sessions/{completion_id}")(self.delete_session)
+
+    async def create_completion(self, request: Request) -> Response:
+        return await self._create_sessions(request, chat=False)
+
+    async def create_chat_completion(self, request: Request) -> Response:
+        return await self._create_sessions(request, chat=True)
+
+    async def get_session(self, request: Request, completion_id: str) -> Response:
+        session_ids = parse_completion_id(completion_id)
+        return await _summarize_sessions(await self._fetch_sessions(request, session_ids))
+
+    async def resume_stream(
+        self, request: Request, completion_id: str, after: str = "0"
+    ) -> Response:
+        session_ids = parse_completion_id(completion_id)
+        field = "after"
+        # An EventSource reconnects to its original URL, so the header is the newer value.
+        if last_event_id := request.headers.get("Last-Event-ID"):
+            field, after = "Last-Event-ID", last_event_id
+        positions = _parse_positions(field, after, len(session_ids))
+
+        choices = await self._sessions.resume_choices(request, session_ids)
+        for choice, position in zip(choices, positions, strict=True):
+            choice.reader.require_stored()
+            await choice.reader.read_text(position)
+            if choice.reader.position != position and (position or not choice.close_if_finished()):
+                expected = f"at most {choice.reader.position} for choice {choice.index}"
+                raise requests.create_value_error(field, expected, position or END_POSITION)
+        ended_indices = [index for index, position in enumerate(positions) if position is None]
+        encoder = CompletionEncoder([choice.reader for choice in choices], ended_indices)
+        return EventStream(request, [c for c in choices if c.index not in ended_indices], encoder)
+
+    async def cancel_session(self, request: Request, completion_id: str) -> Response:
+        session_ids = parse_completion_id(completion_id)
+        await self._fetch_sessions(request, session_ids)  # A 404 must have no effect.
+        readers = [await self._sessions.cancel_session(request, id_) for id_ in session_ids]
+        return await _summarize_sessions(readers)
+
+    async def delete_session(self, request: Request, completion_id: str) -> Response:
+        await self._sessions.delete_sessions(request, parse_completion_id(completion_id))
+        return JsonResponse({"id": completion_id, "object": "session.deleted", "deleted": True})
+
+    async def _fetch_sessions(
+        self, request: Request, session_ids: Sequence[str]
+    ) -> list[SessionReader]:
+        readers = [await self._sessions.fetch_session(request, id_) for id_ in session_ids]
+        for reader in readers:
+            reader.require_stored()
+        return readers
+
+    async def _create_sessions(self, request: Request, *, chat: bool) -> Response:
+        body = requests.parse_body(await request.body())
+        is_streamed = get_flag(body, "stream")
+        context_length = await self._pool.get_context_length()
+        session = await requests.parse_completion_request(
+            request, body, self._tokenizer, chat=chat, context_length=context_length
+        )
+        del body  # As Python integers, its token ids take ten times the memory of the prompt.
+        choices = await self._sessions.open_choices(request, session)
+        encoder = CompletionEncoder([choice.reader for choice in choices])
+        if is_streamed:
+            return EventStream(request, choices, encoder)
+        return JsonResponse(await encoder.build_completion(await wait_for_texts(choices)))
+
+
+def _parse_positions(field: str, text: str, choice_count: int) -> list[int | None]:
+    """Parse an event id. None stands for a choice whose final chunk the client has."""
+    items = ["0"] * choice_count if text == "0" else text.split(",")
+    if len(items) != choice_count or set(items) == {END_POSITION}:
+        expected = f"an event id with the positions of {choice_count} choice(s)"
+        raise requests.create_value_error(field, expected, text)
+    return [
+        None if item == END_POSITION else requests.parse_position(field, item) for item in items
+    ]
+
+
+async def _summarize_sessions(readers: Sequence[SessionReader]) -> Response:
+    for reader in readers:
+        await reader.read_text()
+    return JsonResponse(CompletionEncoder(readers).build_summary())

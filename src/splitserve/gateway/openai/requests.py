@@ -1,0 +1,134 @@
+"""Turns an HTTP request into a `SessionRequest`."""
+
+import asyncio
+import hashlib
+import re
+import reprlib
+import struct
+import time
+from functools import partial
+
+import msgspec
+from starlette.requests import Request
+
+from splitserve.gateway.errors import ApiError, Json
+from splitserve.gateway.sessions.ids import MAX_CHOICE_COUNT, create_session_id, derive_session_id
+from splitserve.gateway.sessions.metadata import ResponseMetadata, SessionMetadata, get_metadata
+from splitserve.model.request import Generation, parse_generation
+from splitserve.model.request_fields import get_flag, get_integer
+from splitserve.model.tokenizer import Tokenizer
+from splitserve.protocol.session import SessionRequest
+
+MAX_IDEMPOTENCY_KEY_LENGTH = 255
+# Decoding holds the GIL, and each array or object adds work for the garbage collector. Without
+# this limit, one body of empty arrays stalls every stream (journal/gateway-event-loop.md).
+MAX_BRACKET_COUNT = 65536
+
+_POSITION = re.compile("[0-9]{1,10}")
+
+
+def parse_body(content: bytes) -> Json:
+    """Decode a JSON object. A null field is the same as an absent one."""
+    if len(content) > MAX_BRACKET_COUNT and sum(map(content.count, b"[{")) > MAX_BRACKET_COUNT:
+        message = f"body has more than {MAX_BRACKET_COUNT} opening brackets and braces"
+        raise ApiError(413, "body_too_large", message, "body")
+    try:
+        body = msgspec.json.decode(content, type=Json)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        message = f"body must be a JSON object: {error}"
+        raise ApiError(400, "invalid_json", message, "body") from None
+    return {field: value for field, value in body.items() if value is not None}
+
+
+def parse_position(field: str, text: str) -> int:
+    if not _POSITION.fullmatch(text):
+        raise create_value_error(field, "a non-negative integer", text)
+    return int(text)
+
+
+def create_value_error(field: str, expected: str, value: object) -> ApiError:
+    message = f"{field} must be {expected}, got {reprlib.repr(value)}"
+    return ApiError(400, "invalid_value", message, field)
+
+
+def check_model(name: object, tokenizer: Tokenizer) -> None:
+    if not isinstance(name, str):
+        raise create_value_error("model", "a string", name)
+    if name != tokenizer.name:
+        message = f"model {name[:200]!r} does not exist; this server has {tokenizer.name!r}"
+        raise ApiError(404, "model_not_found", message, "model")
+
+
+async def parse_completion_request(
+    request: Request, body: Json, tokenizer: Tokenizer, *, chat: bool, context_length: int
+) -> SessionRequest:
+    """Return the session of the first choice."""
+    check_model(body.get("model", tokenizer.name), tokenizer)
+    parse = partial(
+        parse_generation, body | {"n": 1}, tokenizer, chat=chat, context_length=context_length
+    )
+    match body.get("prompt"):
+        case [int(), *_]:  # Checking token ids holds the GIL, so a thread would gain nothing.
+            generation = parse()
+        case _:
+            generation = await asyncio.to_thread(parse)
+    return build_session_request(request, body, generation, tokenizer.name, chat=chat)
+
+
+def build_session_request(
+    request: Request,
+    body: Json,
+    generation: Generation,
+    model: str,
+    *,
+    chat: bool,
+    response: ResponseMetadata | None = None,
+) -> SessionRequest:
+    tenant, idempotency_key = request.state.tenant, request.headers.get("Idempotency-Key")
+    stream_options = body.get("stream_options", {})
+    if not isinstance(stream_options, dict):
+        raise create_value_error("stream_options", "an object", stream_options)
+    metadata = SessionMetadata(
+        model=model,
+        created=int(time.time()),
+        chat=chat,
+        stop=generation.stop,
+        return_token_ids=get_flag(body, "return_token_ids"),
+        include_usage=get_flag(stream_options, "stream_options.include_usage"),
+        body_digest=_hash_body(body) if idempotency_key else b"",
+        choice_count=get_integer(body, "n", 1, 1, MAX_CHOICE_COUNT),
+        response=response,
+    )
+    return SessionRequest(
+        session_id=_select_session_id(tenant, idempotency_key),
+        tenant=tenant,
+        prompt=struct.Struct(f"{len(generation.prompt)}i").pack(*generation.prompt),
+        sampling=generation.sampling,
+        max_tokens=generation.max_tokens,
+        stop_token_ids=generation.stop_token_ids,
+        metadata=msgspec.msgpack.encode(metadata),
+    )
+
+
+def check_repeated_request(request: SessionRequest, stored_request: SessionRequest) -> None:
+    if get_metadata(request).body_digest != get_metadata(stored_request).body_digest:
+        message = "Idempotency-Key was already used with a different body; send a new key"
+        raise ApiError(400, "idempotency_key_reused", message, "Idempotency-Key")
+
+
+def _select_session_id(tenant: str, idempotency_key: str | None) -> str:
+    if idempotency_key is None:
+        return create_session_id()
+    if not 0 < len(idempotency_key) <= MAX_IDEMPOTENCY_KEY_LENGTH:
+        expected = f"1 to {MAX_IDEMPOTENCY_KEY_LENGTH} characters long"
+        raise create_value_error("Idempotency-Key", expected, len(idempotency_key))
+    return derive_session_id(tenant, idempotency_key)
+
+
+def _hash_body(body: Json) -> bytes:
+    """Ignore the order of fields, and whether the answer is streamed."""
+    canonical_body = body | {"stream": None, "stream_options": None}
+    try:
+        return hashlib.sha256(msgspec.json.encode(canonical_body, order="sorted")).digest()[:16]
+    except RecursionError:
+        raise ApiError(400, "invalid_json", "body is nested too deeply", "body") from None

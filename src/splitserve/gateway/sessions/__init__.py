@@ -1,0 +1,1 @@
+"""The gateway's view of sessions, kept current across takeovers."""

@@ -1,0 +1,288 @@
+"""Follows the active coordinator, and repeats outstanding requests when it changes."""
+
+import asyncio
+import itertools
+import logging
+import time
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from splitserve.gateway.errors import ApiError
+from splitserve.protocol.announcements import expand_announcement
+from splitserve.protocol.session import (
+    Accepted,
+    Announcement,
+    ClusterStatus,
+    FromGateway,
+    OutageReport,
+    Refused,
+    SessionSnapshot,
+    SessionUpdate,
+    SessionUpdates,
+    ToGateway,
+    Unsubscribe,
+)
+from splitserve.rpc.connection import Connection
+from splitserve.rpc.endpoint import Endpoint
+from splitserve.rpc.frame import Envelope
+from splitserve.rpc.tls import Credentials
+
+logger = logging.getLogger(__name__)
+
+SILENCE_TIMEOUT_S = 1.5
+HOLD_TIMEOUT_S = 5.0  # How long a request waits for an active coordinator.
+TICK_S = 0.1
+
+Reply = Accepted | Refused | SessionSnapshot | SessionUpdate
+
+
+class Exchange(ABC):
+    """A request and its replies. Each attempt has a new channel, so late replies are ignored."""
+
+    channel = 0
+    attempt_count = 0
+    held_s = 0.0  # Time without an active coordinator since the last attempt.
+
+    @abstractmethod
+    def build_message(self, channel: int) -> FromGateway: ...
+
+    @abstractmethod
+    def handle_reply(self, reply: Reply) -> None: ...
+
+    @abstractmethod
+    def handle_outage(self, error: ApiError, *, is_expired: bool) -> None:
+        """Called on each tick without an active coordinator; `is_expired` ends the hold."""
+
+
+@dataclass
+class _Peer:
+    announcement: Announcement
+    silence_s: float = 0.0
+
+
+class CoordinatorPool:
+    """One connection to each coordinator. Only the active one's session traffic is used."""
+
+    def __init__(self, model_fingerprint: str) -> None:
+        self.last_active: Announcement | None = None  # Kept through an outage, for /status.
+        self._model_fingerprint = model_fingerprint
+        self._peers: dict[Connection, _Peer] = {}  # Only those heard from recently.
+        self._announcements: dict[Connection, Announcement] = {}  # The latest of each.
+        self._active: Connection | None = None
+        self._coordinator_count = 0
+        self._highest_term = 0
+        self._exchanges: dict[int, Exchange] = {}
+        self._channels = itertools.count(1)
+
+    async def run(self, addresses: Sequence[str], credentials: Credentials | None) -> None:
+        self._coordinator_count = len(addresses)
+        endpoint = Endpoint(ToGateway, credentials)
+        async with asyncio.TaskGroup() as tasks:
+            for address in addresses:
+                tasks.create_task(
+                    endpoint.maintain_connection(address, self, _create_failure_logger(address))
+                )
+            while True:
+                start_time = time.monotonic()
+                await asyncio.sleep(TICK_S)
+                # A longer interval is this process's own pause, and says nothing about its peers.
+                self._advance_time(min(time.monotonic() - start_time, 2 * TICK_S))
+
+    def get_status(self) -> ClusterStatus | None:
+        """Return None unless a coordinator is active."""
+        status = self._peers[self._active].announcement.status if self._active else None
+        # Coordinators do not talk to each other, so only a gateway can see a missing standby.
+        if status and len(self._peers) < self._coordinator_count:
+            reason = f"{len(self._peers)} of {self._coordinator_count} coordinators answer"
+            return status.add_degradation("coordinator", reason)
+        return status
+
+    def get_log_leader(self) -> str | None:
+        peers = sorted(self._peers.items(), key=lambda item: item[0] is not self._active)
+        return next(filter(None, (peer.announcement.log_leader for _, peer in peers)), None)
+
+    def get_outage(self) -> ApiError | None:
+        """Return why no coordinator is active, or None if one is."""
+        if self._active is not None:
+            return None
+        message = f"no coordinator is active ({len(self._peers)} reachable)"
+        for announcement in (peer.announcement for peer in self._peers.values()):
+            if announcement.startup_problem:
+                message = f"{announcement.name} is {announcement.startup_problem}"
+            if announcement.status is None:
+                continue
+            if announcement.model_fingerprint != self._model_fingerprint:
+                return ApiError(
+                    503,
+                    "model_mismatch",
+                    f"the gateway's model (fingerprint {self._model_fingerprint}) differs from "
+                    f"that of {announcement.name} ({announcement.model_fingerprint}); "
+                    "start both with the same --model",
+                )
+            message += (
+                f"; {announcement.name} has the stale term {announcement.term}, "
+                f"below {self._highest_term}"
+            )
+        return ApiError(503, "coordinator_unavailable", message)
+
+    async def get_context_length(self) -> int:
+        """Return the last known value. Before there is one, hold the request like any other."""
+        start_time = time.monotonic()
+        while self.last_active is None:
+            outage = self.get_outage()
+            if outage and _is_hold_expired(outage, time.monotonic() - start_time):
+                raise outage
+            await asyncio.sleep(TICK_S)
+        return self.last_active.context_length
+
+    def send_exchange(self, exchange: Exchange) -> None:
+        """Start a new attempt, now or as soon as a coordinator is active."""
+        self.close_exchange(exchange)
+        exchange.channel = next(self._channels)
+        self._exchanges[exchange.channel] = exchange
+        if self._active is not None:
+            exchange.attempt_count += 1
+            exchange.held_s = 0.0
+            self._active.send_message(exchange.build_message(exchange.channel))
+
+    def close_exchange(self, exchange: Exchange, *, unsubscribe: bool = True) -> None:
+        """Ignore further replies. Pass `unsubscribe=False` after the channel's final reply."""
+        if self._exchanges.pop(exchange.channel, None) and unsubscribe and self._active:
+            self._active.send_message(Unsubscribe(exchange.channel))
+
+    # rpc.connection.Handler
+
+    def handle_open(self, connection: Connection) -> None:
+        logger.debug("connected to the coordinator at %s", connection.peer_address)
+
+    def handle_message(self, connection: Connection, envelope: Envelope) -> None:
+        message = envelope.message
+        if isinstance(message, Announcement):
+            message = expand_announcement(message, self._announcements.get(connection))
+            self._announcements[connection], self._peers[connection] = message, _Peer(message)
+            self._select_active()
+        elif connection is self._active:
+            self._peers[connection].silence_s = 0.0
+            for reply in message.updates if isinstance(message, SessionUpdates) else [message]:
+                if exchange := self._exchanges.get(reply.channel):
+                    exchange.handle_reply(reply)
+
+    def handle_close(self, connection: Connection) -> None:
+        self._peers.pop(connection, None)
+        self._announcements.pop(connection, None)
+        self._select_active()
+
+    def _advance_time(self, elapsed_s: float) -> None:
+        for connection, peer in list(self._peers.items()):
+            peer.silence_s += elapsed_s
+            if peer.silence_s > SILENCE_TIMEOUT_S:
+                del self._peers[connection]
+        self._select_active()
+        if outage := self.get_outage():
+            for exchange in list(self._exchanges.values()):
+                exchange.handle_outage(outage, is_expired=_is_hold_expired(outage, exchange.held_s))
+                exchange.held_s += elapsed_s
+        self._report_outage()
+
+    def _report_outage(self) -> None:
+        """Tell the standbys what the active coordinator cannot reach, in case they can."""
+        if status := self.get_status():
+            addresses = _list_unreachable_workers(status)
+            is_cut_off = bool(addresses)
+        else:
+            addresses, is_cut_off = [], len(self._peers) < self._coordinator_count
+        for connection, peer in self._peers.items():
+            if is_cut_off and peer.announcement.status is None:
+                connection.send_message(OutageReport(addresses))
+
+    def _select_active(self) -> None:
+        previous, previous_term = self._active, self._highest_term
+        self._active = None
+        for connection, peer in self._peers.items():
+            announcement = peer.announcement
+            if (
+                announcement.status is not None
+                and announcement.term >= self._highest_term
+                and announcement.model_fingerprint == self._model_fingerprint
+            ):
+                self._active, self._highest_term = connection, announcement.term
+                self.last_active = announcement
+        if self._active is not previous or self._highest_term != previous_term:
+            self._move_exchanges(previous)
+
+    def _move_exchanges(self, previous: Connection | None) -> None:
+        if previous is not None:
+            # It may only be silent, and would otherwise keep generating for these channels.
+            for channel in self._exchanges:
+                previous.send_message(Unsubscribe(channel))
+        if self._active is None:
+            logger.warning("%s", self.get_outage())
+            return
+        name = self._peers[self._active].announcement.name
+        logger.info("%s is active in term %d", name, self._highest_term)
+        for exchange in list(self._exchanges.values()):
+            self.close_exchange(exchange, unsubscribe=False)
+            self.send_exchange(exchange)
+
+
+class Command(Exchange):
+    """A request with one reply. It is sent on creation and repeated until answered or expired."""
+
+    def __init__(self, pool: CoordinatorPool, build_message: Callable[[int], FromGateway]) -> None:
+        self._pool = pool
+        self._build_message = build_message
+        self._result: asyncio.Future[Reply | ApiError] = asyncio.Future()
+        pool.send_exchange(self)
+
+    async def wait_for_reply(self) -> Reply:
+        """Raise `ApiError` for a refusal or an outage."""
+        try:
+            result = await self._result
+        finally:
+            self._pool.close_exchange(self)
+        if isinstance(result, ApiError):
+            raise result
+        return result
+
+    def build_message(self, channel: int) -> FromGateway:
+        return self._build_message(channel)
+
+    def handle_reply(self, reply: Reply) -> None:
+        self._set_result(ApiError.from_refusal(reply) if isinstance(reply, Refused) else reply)
+
+    def handle_outage(self, error: ApiError, *, is_expired: bool) -> None:
+        if is_expired:
+            self._set_result(error)
+
+    def _set_result(self, result: Reply | ApiError) -> None:
+        self._pool.close_exchange(self, unsubscribe=False)
+        if not self._result.cancelled():
+            self._result.set_result(result)
+
+
+def _list_unreachable_workers(status: ClusterStatus) -> list[str]:
+    """Return their addresses, or none while some group has a reachable copy of every shard."""
+    addresses = {w.name: w.address for w in status.workers if not w.is_reachable}
+    if status.state == "unavailable" or not addresses:  # A reachable copy may be unfit to serve.
+        return list(addresses.values())
+    shards = [shard for shard in status.shards if addresses.keys() >= set(shard.workers)]
+    if {shard.group for shard in shards} != {shard.group for shard in status.shards}:
+        return []
+    return [addresses[name] for shard in shards for name in shard.workers]
+
+
+def _is_hold_expired(outage: ApiError, held_s: float) -> bool:
+    return held_s >= HOLD_TIMEOUT_S or outage.code == "model_mismatch"
+
+
+def _create_failure_logger(address: str) -> Callable[[str], None]:
+    last_reason = None
+
+    def log_failure(reason: str) -> None:
+        nonlocal last_reason
+        if reason != last_reason:
+            logger.warning("no connection to the coordinator at %s: %s", address, reason)
+        last_reason = reason
+
+    return log_failure

@@ -1,0 +1,51 @@
+"""What a gateway logs with a session, so that every gateway answers for it identically."""
+
+from typing import Literal
+
+import msgspec
+
+from splitserve.protocol.session import SessionRequest
+
+
+class MessageSpan(msgspec.Struct, frozen=True, array_like=True):
+    """A message whose content is `prefix + prompt_text[start:end] + suffix`."""
+
+    role: str
+    prefix: str
+    start: int = 0
+    end: int = 0
+    suffix: str = ""
+
+
+class ResponseMetadata(msgspec.Struct, frozen=True):
+    """The part that only the Responses API needs."""
+
+    messages: list[MessageSpan]  # The whole conversation, so earlier responses may expire.
+    messages_checksum: int
+    has_instructions: bool  # If so, they are the first message.
+    previous_response_id: str | None
+    background: bool
+    store: bool
+    max_output_tokens: int | None
+    user_metadata: dict[str, str]
+
+
+class SessionMetadata(msgspec.Struct, frozen=True):
+    model: str
+    created: int
+    chat: bool
+    stop: tuple[str, ...]
+    return_token_ids: bool
+    include_usage: bool
+    body_digest: bytes  # Detects an idempotency key that is reused for another request.
+    choice_count: int = 1
+    response: ResponseMetadata | None = None
+    version: Literal[1] = 1
+
+
+def get_metadata(request: SessionRequest) -> SessionMetadata:
+    return msgspec.msgpack.decode(request.metadata, type=SessionMetadata)
+
+
+def get_prompt_ids(request: SessionRequest) -> memoryview:
+    return memoryview(request.prompt).cast("i")

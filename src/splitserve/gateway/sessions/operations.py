@@ -1,0 +1,173 @@
+"""The operations on sessions that the routes of every API share."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+from starlette.requests import Request
+
+from splitserve.gateway.errors import ApiError
+from splitserve.gateway.monitoring.metrics import Metrics, RequestMetrics
+from splitserve.gateway.openai.requests import check_repeated_request
+from splitserve.gateway.sessions.coordinators import Command, CoordinatorPool
+from splitserve.gateway.sessions.ids import create_not_found_error, derive_session_id
+from splitserve.gateway.sessions.reader import SessionReader
+from splitserve.gateway.sessions.subscription import Subscription
+from splitserve.model.tokenizer import Tokenizer
+from splitserve.protocol.session import (
+    DeleteSession,
+    FinishSession,
+    GetSession,
+    SessionCommand,
+    SessionRequest,
+    SessionSnapshot,
+)
+
+
+@dataclass(slots=True, eq=False)
+class Choice:
+    """A session to which an HTTP request is subscribed. `index` is its index in `choices`."""
+
+    index: int
+    subscription: Subscription
+    reader: SessionReader
+    reported_pause_reason: str | None = None
+
+    def close_if_finished(self) -> bool:
+        """Call it when no token is unread. Raises the `ApiError` of a failed subscription."""
+        if finish_reason := self.reader.finish_reason:
+            self.subscription.finish_session(finish_reason)
+        elif self.subscription.error is not None:
+            raise self.subscription.error
+        return finish_reason is not None
+
+
+async def wait_for_texts(choices: Sequence[Choice]) -> list[str]:
+    """Read each choice to its end. All advance together, so that each stops at its stop string."""
+    changed = asyncio.Event()
+    texts = [""] * len(choices)
+    unfinished = list(choices)
+    for choice in choices:
+        choice.subscription.on_change = changed.set
+    while True:
+        changed.clear()
+        for choice in tuple(unfinished):
+            texts[choice.index] += await choice.reader.read_text()
+            if choice.close_if_finished():
+                unfinished.remove(choice)
+        if not unfinished:
+            return texts
+        await changed.wait()
+
+
+class SessionClient:
+    """Acts for the tenant of `request`. Its subscriptions end with the request."""
+
+    def __init__(self, pool: CoordinatorPool, tokenizer: Tokenizer, metrics: Metrics) -> None:
+        self._pool = pool
+        self._tokenizer = tokenizer
+        self._metrics = metrics
+        self._background_ids: set[str] = set()
+
+    async def open_choices(self, request: Request, session: SessionRequest) -> list[Choice]:
+        """Create `session` and one more session for each further choice, unless they exist."""
+        subscription = self._create_subscription(request, session.session_id, session)
+        first = await self._wait_for_choice(0, subscription)
+        # A repeated request may have drawn another seed, so the rest derive from the stored one.
+        stored = first.reader.snapshot.request
+        check_repeated_request(session, stored)
+        subscriptions = {}
+        for index in range(1, first.reader.metadata.choice_count):
+            session_id = derive_session_id(stored.session_id, index)
+            sampling = replace(stored.sampling, seed=(stored.sampling.seed + index) % 2**64)
+            sibling = replace(stored, session_id=session_id, sampling=sampling)
+            subscriptions[index] = self._create_subscription(request, session_id, sibling)
+        try:
+            others = [await self._wait_for_choice(*item) for item in subscriptions.items()]
+        except ApiError as error:
+            # The client gets no id, so it could neither resume nor delete the admitted choices.
+            if error.status == 429 and "Idempotency-Key" not in request.headers:
+                sibling_ids = [derive_session_id(stored.session_id, i) for i in subscriptions]
+                await self.delete_sessions(request, [stored.session_id, *sibling_ids])
+            raise
+        for choice in others:  # One may remain from an earlier use of the idempotency key.
+            check_repeated_request(session, choice.reader.snapshot.request)
+        return [first, *others]
+
+    async def resume_choices(self, request: Request, session_ids: Sequence[str]) -> list[Choice]:
+        subscriptions = [self._create_subscription(request, id_) for id_ in session_ids]
+        return [await self._wait_for_choice(*item) for item in enumerate(subscriptions)]
+
+    async def fetch_session(self, request: Request, session_id: str) -> SessionReader:
+        """Return the committed state, without making the session generate."""
+        command = self._send_command(request, session_id, GetSession, subscribe=False)
+        return await self._wait_for_reader(command)
+
+    async def cancel_session(self, request: Request, session_id: str) -> SessionReader:
+        command = self._send_command(request, session_id, FinishSession, reason="cancelled")
+        return await self._wait_for_reader(command)
+
+    async def delete_sessions(self, request: Request, session_ids: Sequence[str]) -> None:
+        """Raise a 404 only if none exists, so that an interrupted deletion can be repeated."""
+        missing_count = 0
+        for session_id in session_ids:
+            command = self._send_command(request, session_id, DeleteSession)
+            try:
+                await command.wait_for_reply()
+            except ApiError as error:
+                if error.code != "session_not_found":
+                    raise
+                # An earlier attempt may have deleted the session and lost its reply in a failover.
+                missing_count += command.attempt_count == 1
+        if missing_count == len(session_ids):
+            raise create_not_found_error(session_ids[0])
+
+    def run_in_background(self, snapshot: SessionSnapshot, metrics: RequestMetrics) -> None:
+        """Stay subscribed until the session ends, so that it generates without a client."""
+        session_id = snapshot.request.session_id
+        if snapshot.finish_reason is not None or session_id in self._background_ids:
+            return
+        self._background_ids.add(session_id)
+        subscription = Subscription(self._pool, metrics, session_id, snapshot.request.tenant)
+
+        def release_if_ended() -> None:
+            if subscription.finish_reason:
+                metrics.record_finish(subscription.finish_reason)
+            if subscription.finish_reason or subscription.error:
+                subscription.close()
+                self._background_ids.remove(session_id)
+
+        subscription.on_change = release_if_ended
+
+    def create_metrics(self, request: Request) -> RequestMetrics:
+        return RequestMetrics(self._metrics, request.state.start_time)
+
+    def _create_subscription(
+        self, request: Request, session_id: str, session: SessionRequest | None = None
+    ) -> Subscription:
+        metrics = self.create_metrics(request)
+        subscription = Subscription(self._pool, metrics, session_id, request.state.tenant, session)
+        request.state.resources.callback(subscription.close)
+        return subscription
+
+    async def _wait_for_choice(self, index: int, subscription: Subscription) -> Choice:
+        snapshot = await subscription.wait_for_snapshot()
+        return Choice(index, subscription, SessionReader(snapshot, self._tokenizer))
+
+    def _send_command(
+        self,
+        request: Request,
+        session_id: str,
+        message_type: Callable[..., SessionCommand],
+        **fields: object,
+    ) -> Command:
+        tenant = request.state.tenant
+        return Command(
+            self._pool, lambda channel: message_type(channel, session_id, tenant, **fields)
+        )
+
+    async def _wait_for_reader(self, command: Command) -> SessionReader:
+        snapshot = await command.wait_for_reply()
+        assert isinstance(snapshot, SessionSnapshot)
+        return SessionReader(snapshot, self._tokenizer)

@@ -1,0 +1,88 @@
+"""Reads a session's tokens as text."""
+
+import asyncio
+
+from splitserve.gateway.sessions.ids import create_not_found_error, format_response_id
+from splitserve.gateway.sessions.metadata import get_metadata, get_prompt_ids
+from splitserve.model.logprobs import LogprobFormatter
+from splitserve.model.tokenizer import Tokenizer
+from splitserve.protocol.session import FinishReason, SessionSnapshot
+
+BATCH_SIZE = 256  # Tokens decoded in one turn of the event loop.
+
+
+class SessionReader:
+    """A cursor over `snapshot.token_ids`, which may grow between calls.
+
+    Decoding always starts at position 0. The text and the position of a stop string are then
+    functions of the log alone, and the same on every gateway and after every resume.
+    """
+
+    def __init__(self, snapshot: SessionSnapshot, tokenizer: Tokenizer) -> None:
+        self.snapshot = snapshot
+        self.metadata = get_metadata(snapshot.request)
+        self.position = 0
+        self._decoder = tokenizer.create_decoder(self.metadata.stop)
+        self.logprob_formatter: LogprobFormatter | None = None
+        if snapshot.request.sampling.logprob_bytes:
+            self.logprob_formatter = LogprobFormatter(
+                tokenizer, snapshot.token_ids, snapshot.logprobs, chat=self.metadata.chat
+            )
+
+    @property
+    def has_unread_tokens(self) -> bool:
+        # The coordinator knows no text, so the log may have tokens after a stop string.
+        return self.position < len(self.snapshot.token_ids) and not self._decoder.stopped
+
+    @property
+    def is_waiting_for_token(self) -> bool:
+        """Every token has been read, and the session is neither paused nor finished."""
+        snapshot = self.snapshot
+        return self.position == len(snapshot.token_ids) and not (
+            snapshot.pause_reason or snapshot.finish_reason or self._decoder.stopped
+        )
+
+    @property
+    def finish_reason(self) -> FinishReason | None:
+        """Valid once there are no unread tokens."""
+        return "stop" if self._decoder.stopped else self.snapshot.finish_reason
+
+    @property
+    def prompt_length(self) -> int:
+        return len(get_prompt_ids(self.snapshot.request))
+
+    def require_stored(self) -> None:
+        """Raise a 404 for a response that was created with `store` false."""
+        if (response := self.metadata.response) and not response.store:
+            raise create_not_found_error(format_response_id(self.snapshot.request.session_id))
+
+    def read_batch(self, max_count: int = BATCH_SIZE) -> tuple[str, list[int]]:
+        start, decoder = self.position, self._decoder
+        token_ids = self.snapshot.token_ids[start : start + max_count]
+        text = ""
+        for token_id in token_ids:
+            text += decoder.push_token(token_id)
+            self.position += 1
+            if decoder.stopped:
+                return text, token_ids[: self.position - start]
+        return text, token_ids
+
+    async def read_text(self, end_position: int | None = None) -> str:
+        """Advance to `end_position`, or as far as the session goes."""
+        end_position = self.snapshot.request.max_tokens if end_position is None else end_position
+        text = ""
+        while self.has_unread_tokens and self.position < end_position:
+            text += self.read_batch(min(BATCH_SIZE, end_position - self.position))[0]
+            if self.has_unread_tokens:
+                await asyncio.sleep(0)
+        return text
+
+    def flush_text(self) -> str:
+        """Return the text that the decoder held back. Call it after the last token."""
+        return self._decoder.flush_text()
+
+    def get_pause_fields(self) -> dict[str, str]:
+        # A pause is reported with the last delivered position, so it follows the replayed tokens.
+        if self.snapshot.pause_reason is None or self.has_unread_tokens:
+            return {}
+        return {"status": "paused", "reason": self.snapshot.pause_reason}

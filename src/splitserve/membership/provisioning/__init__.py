@@ -1,0 +1,1 @@
+"""Loads weights, graphs and KV pools onto workers."""

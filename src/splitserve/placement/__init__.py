@@ -1,0 +1,1 @@
+"""Divides a model's layers among workers, and estimates what they can serve."""

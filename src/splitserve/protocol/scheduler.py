@@ -1,0 +1,169 @@
+"""Messages between a coordinator and the process that schedules one of its replica groups.
+
+All are one-way, ordered and never lost: the term ends if the process or its connection does.
+"""
+
+from enum import IntEnum
+
+import msgspec
+
+from splitserve.placement.planner import Placement
+from splitserve.placement.topology import Slot
+from splitserve.protocol.session import FinishReason, SessionRequest, WorkerState
+from splitserve.protocol.worker import AttachScheduler, Configure
+from splitserve.settings import Settings
+
+
+class Message(msgspec.Struct, array_like=True, tag=True, gc=False):
+    pass
+
+
+# Coordinator to group
+
+
+class StartGroup(Message):
+    """The first message. A process serves one group for one term."""
+
+    index: int
+    epoch: int  # Seeds the block generations, so it differs from that of every earlier start.
+    placement: Placement
+    settings: Settings
+    vocab_size: int
+
+
+class RenewLease(Message):
+    """Allow steps for `duration_s`, which bounds how far a group runs ahead of the log."""
+
+    duration_s: float
+
+
+class UpdateReplica(Message):
+    """Connect to a member that has its KV pool, or change its role."""
+
+    worker_id: int
+    name: str
+    address: str
+    slot: Slot
+    join_epoch: int
+    attachment: AttachScheduler
+    configuration: Configure
+    has_weights: bool
+    is_draining: bool
+
+
+class RemoveReplica(Message):
+    worker_id: int
+    is_fenced: bool  # Otherwise it is disconnected, and the group remembers what KV it holds.
+
+
+class StartSequence(Message):
+    run_id: int  # New for each start, so that the output of a stopped run can be ignored.
+    tag: int
+    request: SessionRequest
+    token_ids: list[int]  # Generated so far.
+
+
+class StopSequence(Message):
+    run_id: int
+
+
+class LabelBlocks(Message):
+    """Give the adopted blocks of these sessions their tokens."""
+
+    tag: int
+    request: SessionRequest
+    token_ids: list[int]
+
+
+class EraseTags(Message):
+    tags: list[int]
+
+
+# Group to coordinator
+
+
+class ProcessReady(Message):
+    """The process has imported its modules, and waits for `StartGroup`."""
+
+
+class BlocksAdopted(Message):
+    """Sent once. Sequences may start from then on."""
+
+    chain_lengths: dict[int, int]  # By tag: the blocks up to the session's last one.
+
+
+class GroupOutput(Message):
+    """What happened to the group's runs since the last output, to be applied in field order."""
+
+    available_block_count: int = 0
+    cached_counts: dict[int, int] = {}  # By the id of each run that started.
+    run_ids: list[int] = []  # These four are columns, with one row for each token.
+    tags: list[int] = []
+    positions: list[int] = []
+    token_ids: list[int] = []
+    logprobs: dict[int, bytes] = {}  # By row, for the tokens that have them.
+    finish_reasons: dict[int, FinishReason] = {}  # By run id.
+    declined_run_ids: list[int] = []  # These are over, because the pool is too full for them.
+
+    def add_token(self, run_id: int, tag: int, position: int, token_id: int) -> None:
+        self.run_ids.append(run_id)
+        self.tags.append(tag)
+        self.positions.append(position)
+        self.token_ids.append(token_id)
+
+
+class WorkerDefect(Message):
+    """The group has fenced this incarnation, because it computes wrongly."""
+
+    worker_id: int
+    incarnation: int
+    defect: str
+
+
+class Health(IntEnum):
+    HEALTHY = 0
+    SUSPECT = 1  # Avoided wherever another copy is up to date.
+    STALLED = 2  # Avoided even if that means recomputing part of a block.
+    DOWN = 3  # Not routed to.
+
+
+class ReplicaStatus(msgspec.Struct, array_like=True, gc=False):
+    """The defaults describe a member that its group has not heard from."""
+
+    state: WorkerState = "loading"
+    detail: str = ""
+    health: Health = Health.DOWN
+    lag_tokens: int = 0
+    is_reachable: bool = True
+    is_serving: bool = False  # Routes may cross it.
+    is_protecting: bool = False  # It could take over its shard's sessions at once.
+    is_used: bool = False  # A sequence or a step is routed through it.
+    has_exclusive_kv: bool = False  # Evaluated only while it is down.
+
+
+class GroupStatus(Message):
+    """Sent every 100 ms, and after each change of the routes."""
+
+    change_count: int = 0  # The `ReplicaChange` messages that it reflects.
+    outage: str | None = "the group has not started yet"
+    degradations: list[str] = []
+    replicas: dict[int, ReplicaStatus] = {}
+    counters: dict[str, int] = {}
+    prefill_token_count: int = 0  # Still to be computed.
+    step_count: int = 0  # These two are sums over the devices.
+    overrun_count: int = 0
+
+
+ReplicaChange = UpdateReplica | RemoveReplica
+GroupCommand = RenewLease | ReplicaChange | StartSequence | StopSequence | LabelBlocks | EraseTags
+
+
+class CommandBatch(Message):
+    """The commands of one event. After a takeover, one batch starts all of a group's sequences."""
+
+    commands: list[GroupCommand]
+
+
+GroupEvent = BlocksAdopted | GroupOutput | WorkerDefect | GroupStatus
+ToGroup = StartGroup | CommandBatch
+FromGroup = ProcessReady | GroupEvent

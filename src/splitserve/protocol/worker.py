@@ -1,0 +1,355 @@
+"""Messages between a coordinator and a worker.
+
+A request gets one reply or a `RemoteError`. The other messages are one-way and may be lost.
+"""
+
+import time
+from array import array
+from collections.abc import Iterable
+from typing import Annotated
+
+import msgspec
+import numpy as np
+
+from splitserve.tensor.device import KvLayout
+
+NO_BLOCK = -1
+TRACE_DIGEST_SIZE = 8
+
+Route = tuple[int, ...]  # One worker id per shard.
+Unsigned = Annotated[int, msgspec.Meta(ge=0)]
+
+
+class Message(msgspec.Struct, array_like=True, tag=True, gc=False):
+    pass
+
+
+class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    pass
+
+
+def pack_records(records: Iterable[tuple[int, ...]], dtype: np.dtype[np.void]) -> bytes:
+    """Encode the records that come one per row. Compiled code reads them without decoding."""
+    return np.fromiter(records, dtype).tobytes()
+
+
+# Device commands: requests that are safe to repeat. The reply is `Done` unless one is named.
+
+
+class Done(Message):
+    pass
+
+
+class Hello(Message):
+    """Make this connection the control connection. Refused if `term` is older than the worker's.
+
+    The reply is `WorkerInfo`.
+    """
+
+    cluster_id: str
+    term: int  # The epoch at which the coordinator was elected.
+
+
+class AttachScheduler(Message):
+    """Make this connection the one for `ControlMessage`s and `WorkerEvent`s.
+
+    The worker accepts it, and each later message on it, only while all three fields match.
+    """
+
+    term: int  # Of the latest `Hello`.
+    incarnation: int
+    kv_pool: str  # The handle of the latest `SetKvPool`, which differs between groups.
+
+
+class WorkerInfo(Message):
+    incarnation: int  # Random per process.
+    memory_limit: int
+    memory_used: int
+    self_test_digest: str
+    buffers: dict[str, int]
+    kv_pool: str | None
+    graphs: list[str]
+    defect: str | None = None  # As in `Report`.
+
+
+class AllocateBuffer(Message):
+    handle: str
+    size: int
+
+
+class FreeBuffer(Message):
+    handle: str
+
+
+class SetTensor(Message):
+    handle: str
+    offset: int
+    data: bytes
+
+
+class GetTensor(Message):
+    """The reply is `Data`."""
+
+    handle: str
+    offset: int
+    size: int
+
+
+class Data(Message):
+    data: bytes
+    replied_at: float = msgspec.field(default_factory=time.monotonic)  # For the reader's pacer.
+
+
+class CopyTensor(Message):
+    source: str
+    source_offset: int
+    target: str
+    target_offset: int
+    size: int
+    peer: int | None = None  # The member that holds `target`; None for this worker.
+
+
+class LoadBlob(Message):
+    """Put a blob in the disk cache and, unless `handle` is None, in a buffer.
+
+    The worker tries its cache, then sends `ReadBlob` to `peers`, then to the coordinator.
+    """
+
+    digest: str  # BLAKE3, hexadecimal.
+    size: int
+    handle: str | None
+    offset: int = 0
+    peers: tuple[str, ...] = ()  # Addresses, in order of preference.
+
+
+class ReadBlob(Message):
+    """A worker's request to a peer or to the coordinator.
+
+    The reply is `Data`, which is empty if the peer is still loading and lacks the range so far.
+    """
+
+    digest: str
+    offset: int
+    size: int
+
+
+class SetKvPool(Message):
+    """Replace the KV pool, unless it has this handle and layout. A None layout frees it."""
+
+    handle: str
+    layout: KvLayout | None
+
+
+class RegisterGraph(Message):
+    encoded_graph: bytes
+
+
+# Membership
+
+
+class Member(Record, frozen=True):
+    """A peer's frame is accepted only from this incarnation, at `join_epoch` or later."""
+
+    worker_id: int
+    address: str
+    incarnation: int
+    join_epoch: int
+
+
+class Configure(Message):
+    """The worker's role. Ignored unless `version` exceeds the last one, which spans terms."""
+
+    version: int
+    epoch: int
+    worker_id: int
+    graph: str  # The digest of the graph that steps run.
+    members: list[Member]  # The worker's group, with the worker itself unless it is fenced.
+    replicas: list[int]  # The members to which the worker streams the KV that it computes.
+    successors: list[int]  # The members to which it may have to forward a step.
+
+
+# Steps and KV blocks
+
+
+class BlockHeader(Record, frozen=True):
+    """The immutable identity of one use of a block.
+
+    Parent links replace block tables: a row names only the block that it writes.
+    """
+
+    block: int
+    generation: int  # Unique, and larger with each allocation, across terms too. 0 is unused.
+    parent: int  # The block with the preceding tokens, or NO_BLOCK.
+    parent_generation: int
+    tag: int  # Opaque to the worker; it tells a new coordinator whose tokens these are.
+
+
+# Consecutive rows of one sequence within one block.
+SEGMENT = np.dtype(
+    [
+        ("block", "<i4"),
+        ("generation", "<i8"),
+        ("position", "<i4"),  # Of the first row, counted from the start of the sequence.
+        ("row_count", "<i2"),
+        ("is_sampled", "u1"),  # Whether the last row has an output.
+    ]
+)
+
+
+class SamplingDelta(Record, frozen=True):
+    """A long sampling record, which the route's last worker caches under `key`."""
+
+    key: int
+    base_key: int | None  # The cached record that this one extends and replaces.
+    data: bytes  # The bytes to append or, without a base, the whole record compressed by zlib.
+
+
+class Step(Message):
+    """A micro-batch. Each worker on `route` replaces `inputs` with its output and forwards it.
+
+    A segment may depend on an earlier segment of the same step.
+
+    Unless `trace` is None, each worker appends one digest of TRACE_DIGEST_SIZE bytes per sampled
+    segment: of its output for that segment's last row, or of the token id.
+    """
+
+    step_id: int
+    epoch: int  # A worker drops a step from before its own or its sender's `join_epoch`.
+    route: tuple[int, ...]
+    headers: list[BlockHeader]  # For the segments that start at the beginning of their block.
+    segments: bytes  # Packed SEGMENT records.
+    sampling: list[bytes | SamplingDelta]  # Encoded `SamplingParams` for each sampled segment.
+    inputs: bytes
+    trace: bytes | None = None
+    is_chainable: bool = False  # The last worker sends the token ids to the first one too.
+
+
+class StepResult(Message, omit_defaults=True):
+    """From the last worker of the route."""
+
+    step_id: int
+    epoch: int  # Of the step.
+    outputs: bytes  # One int32 token id per sampled segment.
+    trace: bytes | None = None  # Digests, as [hop][output], if the step had a trace.
+    logprobs: bytes | None = None  # Of the sampled segments that request them, concatenated.
+
+
+class ChainedStep(Message):
+    """A step that waits for the outputs of earlier steps of the same route and epoch.
+
+    The first worker starts it when the last worker has sent them all. This is only a hint: the
+    coordinator also sends the complete step, and the worker runs whichever is ready first.
+    """
+
+    step: Step
+    # By the id of each awaited step: the index of its output that a row of `step` takes as input.
+    sources: dict[int, dict[int, int]]
+
+    def apply_result(self, result: StepResult) -> "ChainedStep":
+        """Return the step with the inputs that `result` provides, and without that source."""
+        if result.step_id not in self.sources:
+            return self
+        step, sources = self.step, self.sources.copy()
+        if output_indices := sources.pop(result.step_id):
+            inputs, token_ids = array("i", step.inputs), array("i", result.outputs)
+            for row, output_index in output_indices.items():
+                inputs[row] = token_ids[output_index]
+            step = msgspec.structs.replace(step, inputs=inputs.tobytes())
+        return ChainedStep(step, sources)
+
+
+class StepRejected(Message):
+    """The worker ran no row of the step."""
+
+    step_id: int
+    epoch: int  # Of the step.
+    reason: str
+    block_states: bytes  # BLOCK_STATE of every block that failed the check.
+    change_count: int = 0  # As in `Report`, at the time of `block_states`.
+    is_record_unknown: bool = False  # The worker lacks the base of a `SamplingDelta`.
+
+
+class BlockCopy(Record, frozen=True):
+    source: int
+    source_generation: int
+    token_count: int  # The worker copies fewer if fewer are valid.
+    target: BlockHeader
+
+
+class CopyBlocks(Message):
+    """Copy-on-write within one worker. Copies take effect in order, before any later step."""
+
+    copies: list[BlockCopy]
+
+
+class DropBlocks(Message):
+    """Erase each block that has exactly the given generation, and reset it to generation 0."""
+
+    blocks: list[tuple[int, int]]
+
+
+class FetchBlocks(Message):
+    """Replace the worker's catch-up queue: it pulls what it lacks of `blocks`, in order, paced."""
+
+    source: int
+    blocks: list[tuple[int, int]]  # (block, generation)
+
+
+class Scrub(Message):
+    """Verify all weights and full KV blocks and repeat the self-test now, without pacing."""
+
+
+# Progress
+
+BLOCK_STATE = np.dtype([("block", "<i4"), ("generation", "<i8"), ("valid_length", "<i2")])
+
+
+class Poll(Message):
+    """Answered at once with a `Report`, also while a step runs."""
+
+    poll_id: int
+    since: int  # The last `Report.change_count` received; 0 asks for the whole inventory.
+    probe: list[int]  # Members to ping, which then list this worker in `Report.probed_by`.
+
+
+class FinishedStep(Record, frozen=True):
+    step_id: int
+    row_count: int
+    duration_us: Unsigned  # On the device, without the time in the queue.
+    age_us: int  # Since it finished.
+    wait_us: Unsigned  # From its arrival until the steps before it had finished.
+
+
+class Report(Message):
+    """While a checkpoint is being restored, `change_count` is 0 and no block is listed."""
+
+    poll_id: int
+    configuration_version: int
+    change_count: int  # It starts at 1, and grows with each change to any block.
+    block_states: bytes  # BLOCK_STATE of the blocks changed after `since`; for 0, of those in use.
+    headers: list[BlockHeader] | None  # Of the blocks in use if `since` was 0, else None.
+    pending_steps: list[int]  # Received and not finished, oldest first.
+    running_us: int  # How long the first pending step has been first.
+    running_row_count: int
+    finished_steps: list[FinishedStep]  # Since the previous report.
+    probed_by: list[int]  # Since the previous report.
+    step_count: int
+    overrun_count: int  # Steps whose kernels outlasted the emulated step time.
+    defect: str | None = None  # Why the worker runs no steps and sends no KV until it restarts.
+
+
+DeviceCommand = (
+    AllocateBuffer
+    | FreeBuffer
+    | SetTensor
+    | GetTensor
+    | CopyTensor
+    | LoadBlob
+    | SetKvPool
+    | RegisterGraph
+)
+ControlMessage = (
+    Configure | Step | ChainedStep | CopyBlocks | DropBlocks | FetchBlocks | Scrub | Poll
+)
+WorkerEvent = StepResult | StepRejected | Report
+FromWorker = WorkerEvent | WorkerInfo | Done | Data | ReadBlob

@@ -1,0 +1,1 @@
+"""Runs one replica group's steps, in a process of its own."""

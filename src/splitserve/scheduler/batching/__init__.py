@@ -1,0 +1,1 @@
+"""Forms micro-batches, and encodes them as steps."""

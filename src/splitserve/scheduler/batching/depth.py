@@ -1,0 +1,68 @@
+"""Chooses how many steps are in flight through a worker.
+
+More steps are smaller and cross the pipeline sooner, but each pays the device's fixed cost. The
+token rate peaks where the busiest device is just saturated. With jitter, steps queue at every
+worker long before that, so their waiting time counts as load too. See journal/batching.md.
+"""
+
+from collections import defaultdict
+
+from splitserve.clock import Clock, IntervalTimer
+from splitserve.protocol.worker import Report
+
+ADJUSTMENT_INTERVAL_S = 0.5
+TARGET_LOAD = 1.15
+WAIT_WEIGHT = 2  # Of the steps' time in the queues, relative to that on the devices.
+ADJUSTMENT_GAIN = 0.7  # An exponent: the load grows faster than the depth, and is noisy.
+MIN_GROWTH = 0.9  # A paused worker's queue is no evidence about the depth.
+MAX_GROWTH = 1.15
+MIN_DEPTH_PER_SHARD = 2 / 3  # Few steps saturate a slower shard, such as one with a large head.
+DEFAULT_DEPTH_PER_SHARD = 4 / 3  # One step per device, and a third more for the links.
+MAX_DEPTH_PER_SHARD = 2
+MIN_DECODE_SHARE = 0.75
+
+
+class PipelineDepth:
+    def __init__(self, clock: Clock, shard_count: int, fixed_depth: int | None) -> None:
+        self.value = self._default_value = fixed_depth or shard_count * DEFAULT_DEPTH_PER_SHARD
+        self._min_value = fixed_depth or shard_count * MIN_DEPTH_PER_SHARD
+        self._max_value = fixed_depth or shard_count * MAX_DEPTH_PER_SHARD
+        self._clock = clock
+        self._timer = IntervalTimer(clock, ADJUSTMENT_INTERVAL_S)
+        self._reports: defaultdict[int, list[tuple[float, float]]] = defaultdict(list)
+        self._wait_s = self._busy_s = 0.0
+        self._step_count = self._row_count = self._output_count = 0
+
+    def record_step(self, row_count: int, output_count: int) -> None:
+        self._step_count += 1
+        self._row_count += row_count
+        self._output_count += output_count
+
+    def record_report(self, worker_id: int, report: Report) -> None:
+        busy_s = sum(step.duration_us for step in report.finished_steps) / 1e6
+        self._busy_s += busy_s
+        self._wait_s += sum(step.wait_us for step in report.finished_steps) / 1e6
+        self._reports[worker_id].append((self._clock.now - report.running_us / 1e6, busy_s))
+
+    def adjust_if_due(self) -> bool:
+        if not self._timer.restart_if_due():
+            return False
+        utilization = max(map(_compute_utilization, self._reports.values()), default=0)
+        if utilization and self._output_count > MIN_DECODE_SHARE * self._row_count:
+            # More steps are smaller only while each has several decode rows to divide.
+            max_growth = MAX_GROWTH if self._output_count > 2 * self._step_count else 1
+            load = utilization + WAIT_WEIGHT * self._wait_s / self._busy_s
+            growth = (TARGET_LOAD / load) ** ADJUSTMENT_GAIN
+            value = self.value * min(max(growth, MIN_GROWTH), max_growth)
+            self.value = min(max(value, self._min_value), self._max_value)
+        else:
+            self.value = (self.value + self._default_value) / 2
+        self._reports.clear()
+        self._wait_s = self._busy_s = 0.0
+        self._step_count = self._row_count = self._output_count = 0
+        return True
+
+
+def _compute_utilization(reports: list[tuple[float, float]]) -> float:
+    elapsed_s = reports[-1][0] - reports[0][0]
+    return min(sum(busy_s for _, busy_s in reports[1:]) / elapsed_s, 1) if elapsed_s > 0 else 0

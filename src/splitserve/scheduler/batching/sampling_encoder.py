@@ -1,0 +1,29 @@
+"""Sends a long sampling record along a route once, and from then on only its new tokens."""
+
+import zlib
+
+import numpy as np
+from xxhash import xxh3_64_intdigest
+
+from splitserve.protocol.worker import SamplingDelta
+from splitserve.scheduler.batching.pipeline import Cursor
+
+
+def encode_sampling_delta(cursor: Cursor) -> SamplingDelta:
+    """Return the delta for the cursor's next sampled row. Call it once per row, in step order.
+
+    A key is a hash chain over the deltas, so in every term it names exactly one record. Any retry
+    replaces the cursor, and so starts again from the whole record.
+    """
+    sequence, base_key = cursor.sequence, cursor.sampling_key
+    start = sequence.prompt_length if base_key is None else cursor.sampling_token_count
+    data = sequence.tokens[start:].tobytes() if sequence.has_penalties else b""
+    if base_key is None:
+        sorted_ids = np.sort(np.frombuffer(data, np.int32))  # They compress better.
+        data = zlib.compress(sequence.sampling + sorted_ids.tobytes(), level=1)
+        # A delta consumes its base, so equal records of two cursors need different keys.
+        key = xxh3_64_intdigest(f"{sequence.tag},{cursor.lane},".encode() + data)
+    else:
+        key = xxh3_64_intdigest(base_key.to_bytes(8, "little") + data)
+    cursor.sampling_key, cursor.sampling_token_count = key, len(sequence.tokens)
+    return SamplingDelta(key, base_key, data)

@@ -1,0 +1,1 @@
+"""Detects slow and failed workers and links."""

@@ -1,0 +1,114 @@
+"""What the failure detector remembers about one worker or link."""
+
+import math
+from dataclasses import dataclass, field
+
+from splitserve.protocol.scheduler import Health
+
+MIN_HOLD_DOWN_S = 0.5
+MAX_HOLD_DOWN_S = 8.0
+FLAP_WINDOW_S = 2.0
+STALL_TIMEOUT_S = 0.3
+DOWN_TIMEOUT_S = 2.0
+JITTER_HALF_LIFE_S = 5.0
+
+
+def classify_delay(delay_s: float, timeout_s: float) -> Health:
+    if delay_s > DOWN_TIMEOUT_S:
+        return Health.DOWN
+    if delay_s > timeout_s + STALL_TIMEOUT_S:
+        return Health.STALLED
+    return Health.SUSPECT if delay_s > timeout_s else Health.HEALTHY
+
+
+@dataclass(slots=True)
+class HealthState:
+    """A health that worsens at once, and recovers after a hold-down time without a symptom."""
+
+    health: Health = Health.HEALTHY
+    reason: str = ""
+    _hold_down_s: float = MIN_HOLD_DOWN_S
+    _hold_down_ends_at: float = -math.inf
+
+    def update_health(self, now: float, evidence: Health, reason: str) -> bool:
+        """Return whether the health changed."""
+        previous = self.health
+        if evidence > Health.HEALTHY:
+            if previous == Health.HEALTHY:
+                is_flapping = now - self._hold_down_ends_at < FLAP_WINDOW_S
+                doubled_s = min(2 * self._hold_down_s, MAX_HOLD_DOWN_S)
+                self._hold_down_s = doubled_s if is_flapping else MIN_HOLD_DOWN_S
+            self.health, self.reason = evidence, reason
+            self._hold_down_ends_at = now + self._hold_down_s
+        elif now < self._hold_down_ends_at:
+            self.health = Health.SUSPECT
+        else:
+            self.health, self.reason = Health.HEALTHY, ""
+        return self.health != previous
+
+
+@dataclass(slots=True)
+class DurationEstimate:
+    """Moving averages of a step's duration and size, so that a slow model is not a fault."""
+
+    duration_s: float = 1.0
+    row_count: float = math.inf
+
+    @property
+    def has_samples(self) -> bool:
+        return self.row_count < math.inf
+
+    def get_size_ratio(self, row_count: float) -> float:
+        return max(1.0, row_count / self.row_count)
+
+    def predict_duration(self, row_count: float) -> float:
+        return self.duration_s * self.get_size_ratio(row_count)
+
+    def add_sample(self, duration_s: float, row_count: int) -> None:
+        if not self.has_samples:
+            self.duration_s, self.row_count = duration_s, row_count
+            return
+        # Clipped, so that a fault does not become the expectation.
+        limit_s = 2 * self.predict_duration(row_count) + 0.001
+        self.duration_s += (min(duration_s, limit_s) - self.duration_s) / 8
+        self.row_count += (row_count - self.row_count) / 8
+
+
+@dataclass(slots=True)
+class RoundTripEstimate:
+    base_s: float = 0.0  # Follows the minimum, so that a distant worker is not a late one.
+    peak_jitter_s: float = 0.0
+    _sampled_at: float = 0.0
+
+    def add_sample(self, now: float, round_trip_s: float) -> None:
+        self.base_s = min(round_trip_s, self.base_s + (round_trip_s - self.base_s) / 16)
+        decay = 0.5 ** ((now - self._sampled_at) / JITTER_HALF_LIFE_S)
+        self.peak_jitter_s = max(round_trip_s - self.base_s, self.peak_jitter_s * decay)
+        self._sampled_at = now
+
+
+@dataclass(slots=True)
+class WorkerHealth:
+    shard: int
+    health_state: HealthState = field(default_factory=HealthState)
+    round_trip: RoundTripEstimate = field(default_factory=RoundTripEstimate)
+    step_time: DurationEstimate = field(default_factory=DurationEstimate)
+    device_evidence: Health = Health.HEALTHY  # From the latest report.
+    open_polls: dict[int, float] = field(default_factory=dict)  # Send times by id, oldest first.
+    polled_at: float = -math.inf
+    change_count: int = 0
+    failure_backoff_s: float = 0.0  # Doubles while the device fails every step that it is given.
+    failed_until: float = -math.inf
+
+    def get_silence(self, now: float) -> float:
+        """Return the age of the oldest unanswered poll, in seconds."""
+        return now - next(iter(self.open_polls.values()), now)
+
+
+@dataclass(slots=True)
+class LinkHealth:
+    """Kept from a step's loss on a directed link until probes have crossed it for a while."""
+
+    last_seen_at: float
+    is_confirmed: bool = False  # A probe has arrived since the loss.
+    health_state: HealthState = field(default_factory=HealthState)

@@ -1,0 +1,1 @@
+"""Allocates a group's KV blocks, and tracks which replica holds them."""

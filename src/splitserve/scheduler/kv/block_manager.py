@@ -1,0 +1,194 @@
+"""Allocates a group's KV blocks, and keeps released ones as a prefix cache."""
+
+from collections import OrderedDict
+from collections.abc import Iterable
+
+from splitserve.protocol.ids import generate_ids
+from splitserve.protocol.worker import NO_BLOCK, BlockCopy, BlockHeader
+from splitserve.scheduler.kv.inventory import KvInventory
+from splitserve.scheduler.kv.prefix_index import PrefixIndex, PrefixMatch
+from splitserve.scheduler.sequence import Block, Sequence
+
+
+class BlockManager:
+    """A position of a block generation is assigned one token, once.
+
+    Any step may therefore run late or twice: it can only write the KV that belongs there.
+    A sequence reserves blocks up to its maximum length, so it is never preempted.
+    """
+
+    def __init__(self, inventory: KvInventory, epoch: int) -> None:
+        self.index = PrefixIndex(inventory)
+        self._inventory = inventory
+        self._block_size = inventory.block_size
+        self._generations = generate_ids(epoch)
+        self._free_indices = list(reversed(range(len(inventory.generations))))
+        # Unreferenced blocks, least recently used first. A child always precedes its parent.
+        self._cached: OrderedDict[Block, None] = OrderedDict()
+        self._blocks_by_tag: dict[int, list[Block]] = {}
+        self._reserved_count = 0
+
+    @property
+    def available_count(self) -> int:
+        return len(self._free_indices) + len(self._cached) - self._reserved_count
+
+    def list_cached_blocks(self) -> Iterable[Block]:
+        """Return the unreferenced blocks, most recently used first and parents before children."""
+        return reversed(self._cached)
+
+    def can_allocate(self, sequence: Sequence, match: PrefixMatch) -> bool:
+        in_use_count = sum(block.reference_count > 0 for block in match.shared_blocks)
+        return sequence.count_max_blocks(self._block_size) - in_use_count <= self.available_count
+
+    def allocate_sequence(self, sequence: Sequence, match: PrefixMatch) -> BlockCopy | None:
+        """Give `sequence` blocks for its tokens. Return the copy that the workers must make."""
+        source = match.partial_block
+        if source:
+            self._touch_chain(source)
+        self._acquire_blocks(match.shared_blocks)
+        sequence.blocks = list(match.shared_blocks)
+        self._reserved_count += sequence.count_max_blocks(self._block_size) - len(sequence.blocks)
+        while len(sequence.blocks) * self._block_size < len(sequence.tokens):
+            self._append_block(sequence)
+        if source is None:
+            return None
+        index, generation = source.header.block, source.header.generation
+        if self._inventory.generations[index] != generation:
+            return None  # The pool is so full that the allocation evicted the source.
+        target = sequence.blocks[len(match.shared_blocks)]
+        return BlockCopy(index, generation, match.length % self._block_size, target.header)
+
+    def extend_sequence(self, sequence: Sequence) -> None:
+        """Assign a block position to the token that was just appended to `sequence`."""
+        token_count, capacity = len(sequence.tokens), len(sequence.blocks) * self._block_size
+        if token_count > capacity:
+            self._append_block(sequence)
+        elif sequence.blocks[-1].tokens:
+            sequence.blocks[-1].tokens.append(sequence.tokens[-1])
+        else:
+            self._label_block(sequence.blocks[-1], sequence, len(sequence.blocks) - 1)
+        if token_count == capacity < sequence.max_length - 1:
+            self._append_block(sequence)  # A chained step needs it before its token is known.
+
+    def release_sequence(self, sequence: Sequence) -> None:
+        self._reserved_count -= sequence.count_max_blocks(self._block_size) - len(sequence.blocks)
+        self._release_blocks(sequence.blocks)
+        self._free_erased_blocks(sequence.blocks[-1])
+        sequence.blocks = []
+
+    def list_blocks(self) -> list[Block]:
+        return [block for blocks in self._blocks_by_tag.values() for block in blocks]
+
+    def invalidate_blocks(self, blocks: Iterable[Block]) -> None:
+        """Keep blocks whose KV may be wrong out of later matches, and erase them once released."""
+        for block in blocks:
+            block.is_erased = True
+            self.index.remove_block(block)
+            self._free_erased_blocks(block)
+
+    def erase_tag(self, tag: int) -> None:
+        """Erase a session's blocks. Those that other sessions share go with the last of them."""
+        for block in list(self._blocks_by_tag.get(tag, ())):
+            block.is_erased = True
+            self._free_erased_blocks(block)
+
+    def adopt_blocks(self, headers: Iterable[BlockHeader]) -> dict[int, int]:
+        """Rebuild the tree from the workers' headers. Return the longest chain of each tag."""
+        adopted: dict[int, Block] = {}
+        for header in sorted(headers, key=lambda header: header.generation):
+            parent = adopted.get(header.parent_generation)
+            if parent or header.parent == NO_BLOCK:
+                adopted[header.generation] = self._create_block(header, parent)
+            else:
+                self._inventory.reset_block(header.block, 0)
+        used_indices = {block.header.block for block in adopted.values()}
+        self._free_indices = [index for index in self._free_indices if index not in used_indices]
+        # Generations grow with time, so a block was last used when its newest descendant was made.
+        last_uses = {block: generation for generation, block in adopted.items()}
+        for block in reversed(adopted.values()):
+            if block.parent:
+                last_uses[block.parent] = max(last_uses[block.parent], last_uses[block])
+        blocks = sorted(last_uses, key=lambda block: (last_uses[block], -block.header.generation))
+        self._cached = OrderedDict.fromkeys(blocks)
+        lengths: dict[Block | None, int] = {None: 0}
+        for block in adopted.values():
+            lengths[block] = lengths[block.parent] + 1
+        return {
+            tag: max(map(lengths.__getitem__, blocks))
+            for tag, blocks in self._blocks_by_tag.items()
+        }
+
+    def label_blocks(self, sequence: Sequence) -> None:
+        """Make the adopted blocks that hold the tokens of `sequence` available for matching."""
+        for tagged_block in self._blocks_by_tag.get(sequence.tag, ()):
+            if not tagged_block.tokens:
+                for depth, block in enumerate(tagged_block.list_chain()):
+                    if not block.tokens:
+                        self._label_block(block, sequence, depth)
+
+    def _append_block(self, sequence: Sequence) -> None:
+        if not self._free_indices:
+            self._free_block(next(iter(self._cached)))
+        parent = sequence.blocks[-1] if sequence.blocks else None
+        header = BlockHeader(
+            block=self._free_indices.pop(),
+            generation=next(self._generations),
+            parent=parent.header.block if parent else NO_BLOCK,
+            parent_generation=parent.header.generation if parent else 0,
+            tag=sequence.tag,
+        )
+        self._inventory.reset_block(header.block, header.generation)
+        block = self._create_block(header, parent)
+        block.reference_count = 1
+        self._label_block(block, sequence, len(sequence.blocks))
+        self._reserved_count -= 1
+        sequence.blocks.append(block)
+
+    def _create_block(self, header: BlockHeader, parent: Block | None) -> Block:
+        block = Block(header, parent)
+        self._blocks_by_tag.setdefault(header.tag, []).append(block)
+        if parent:
+            parent.child_count += 1
+        return block
+
+    def _label_block(self, block: Block, sequence: Sequence, depth: int) -> None:
+        block.tokens = sequence.tokens[depth * self._block_size : (depth + 1) * self._block_size]
+        if block.tokens:  # An adopted block can be ahead of the log.
+            self.index.add_block(block, sequence.tenant)
+
+    def _acquire_blocks(self, chain: list[Block]) -> None:
+        for block in chain:
+            block.reference_count += 1
+            self._cached.pop(block, None)
+
+    def _release_blocks(self, chain: list[Block]) -> None:
+        for block in reversed(chain):
+            block.reference_count -= 1
+            if block.reference_count == 0:
+                self._cached[block] = None
+
+    def _touch_chain(self, leaf: Block) -> None:
+        chain = leaf.list_chain()
+        self._acquire_blocks(chain)
+        self._release_blocks(chain)
+
+    def _free_erased_blocks(self, block: Block | None) -> None:
+        while block and block.is_erased and block.child_count == 0 and block in self._cached:
+            self._unlink_block(block)
+            block = block.parent
+
+    def _free_block(self, block: Block) -> None:
+        self._unlink_block(block)
+        self._free_erased_blocks(block.parent)
+
+    def _unlink_block(self, block: Block) -> None:
+        del self._cached[block]
+        self.index.remove_block(block)
+        tagged_blocks = self._blocks_by_tag[block.header.tag]
+        tagged_blocks.remove(block)
+        if not tagged_blocks:
+            del self._blocks_by_tag[block.header.tag]
+        if block.parent:
+            block.parent.child_count -= 1
+        self._free_indices.append(block.header.block)
+        self._inventory.reset_block(block.header.block, 0)

@@ -1,0 +1,74 @@
+"""Finds the cached blocks that hold a prefix of a sequence.
+
+Matching compares tokens, not hashes, so a collision cannot hand a session another's KV.
+"""
+
+from __future__ import annotations
+
+from array import array
+from typing import NamedTuple
+
+from splitserve.scheduler.kv.inventory import KvInventory
+from splitserve.scheduler.sequence import Block, Sequence
+
+
+class PrefixMatch(NamedTuple):
+    shared_blocks: list[Block]  # Matched whole. Another sequence may still be computing them.
+    partial_block: Block | None  # The source of a copy-on-write.
+    length: int  # In tokens, with those of `partial_block`.
+
+
+class PrefixIndex:
+    def __init__(self, inventory: KvInventory) -> None:
+        self._inventory = inventory
+        self._blocks: dict[tuple[int | str, int], dict[Block, None]] = {}
+
+    def add_block(self, block: Block, tenant: str) -> None:
+        block.lookup_key = _get_key(tenant, block.parent, block.tokens)
+        self._blocks.setdefault(block.lookup_key, {})[block] = None
+
+    def remove_block(self, block: Block) -> None:
+        if block.lookup_key is not None:
+            del self._blocks[block.lookup_key][block]
+            if not self._blocks[block.lookup_key]:
+                del self._blocks[block.lookup_key]
+            block.lookup_key = None
+
+    def match_prefix(self, sequence: Sequence) -> PrefixMatch:
+        # The last token is left out, so that the block that grows is always the sequence's own.
+        end = len(sequence.tokens) - 1
+        block_size = self._inventory.block_size
+        shared: list[Block] = []
+        for start in range(0, end, block_size):
+            tokens = sequence.tokens[start : min(start + block_size, end)]
+            key = _get_key(sequence.tenant, shared[-1] if shared else None, tokens)
+            candidates = self._blocks.get(key, {})
+            equal_blocks = [block for block in candidates if block.tokens == tokens]
+            if not equal_blocks or len(tokens) < block_size:
+                partial_block, partial_length = self._match_partially(candidates, tokens)
+                return PrefixMatch(shared, partial_block, start + partial_length)
+            # A resumed session leaves its old last block behind, with the same tokens and less KV.
+            if len(equal_blocks) > 1:
+                equal_blocks.sort(key=self._rank_duplicate)
+            shared.append(equal_blocks[-1])
+        return PrefixMatch(shared, None, end)
+
+    def _rank_duplicate(self, block: Block) -> tuple[int, int]:
+        return self._inventory.get_max_length(block.header.block), block.child_count
+
+    def _match_partially(
+        self, candidates: dict[Block, None], tokens: array[int]
+    ) -> tuple[Block | None, int]:
+        best_block, best_length = None, 0
+        for block in candidates:
+            if block.tokens[: best_length + 1] != tokens[: best_length + 1]:
+                continue
+            computed_length = self._inventory.get_max_length(block.header.block)
+            limit = min(len(tokens), len(block.tokens), computed_length)
+            while best_length < limit and block.tokens[best_length] == tokens[best_length]:
+                best_block, best_length = block, best_length + 1
+        return best_block, best_length
+
+
+def _get_key(tenant: str, parent: Block | None, tokens: array[int]) -> tuple[int | str, int]:
+    return parent.header.generation if parent else tenant, tokens[0]

@@ -1,0 +1,79 @@
+"""One generation's tokens, and the KV blocks that hold them."""
+
+from __future__ import annotations
+
+import math
+from array import array
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from splitserve.protocol.session import FinishReason, SessionRequest
+from splitserve.protocol.worker import BlockHeader, Route
+
+
+@dataclass(slots=True, eq=False)
+class Block:
+    """One generation of a KV block: a node of the prefix tree."""
+
+    header: BlockHeader
+    parent: Block | None
+    tokens: array[int] = field(default_factory=lambda: array("i"))  # Empty until it is labelled.
+    lookup_key: tuple[int | str, int] | None = None
+    reference_count: int = 0
+    child_count: int = 0
+    is_erased: bool = False  # Its session is gone, so it is freed once nothing depends on it.
+
+    def list_chain(self) -> list[Block]:
+        """Return the blocks from the root to this one."""
+        chain = [self]
+        while parent := chain[-1].parent:
+            chain.append(parent)
+        return chain[::-1]
+
+
+class Output(NamedTuple):
+    """One route's result for a sequence's next token."""
+
+    token_id: int
+    lane: int
+    route: Route
+    digests: tuple[int, ...]  # Of each hop's output, if the step was traced.
+    logprobs: bytes = b""
+
+
+class Sequence:
+    """The prompt and the generated tokens, including those that the log has yet to commit."""
+
+    def __init__(self, tag: int, request: SessionRequest, generated: Iterable[int] = ()) -> None:
+        self.tag = tag
+        self.request = request
+        self.tenant = request.tenant
+        self.tokens = array("i", request.prompt)
+        self.sampling = request.sampling.encode(self.tokens)
+        # If set, a row's sampling input depends on all of the generated tokens before it.
+        self.has_penalties = request.sampling.has_penalties
+        self.has_long_sampling = self.has_penalties or bool(request.sampling.logit_bias)
+        self.logprob_bytes = request.sampling.logprob_bytes
+        self.last_logprobs = b""  # Of the last token, if this run generated it.
+        self.prompt_length = len(self.tokens)
+        self.max_length = self.prompt_length + request.max_tokens
+        self.tokens.extend(generated)
+        self.blocks: list[Block] = []
+        self.lane_outputs: dict[int, Output] = {}  # These two are for `Replication.VERIFY`.
+        self.disputed_outputs: list[Output] = []
+        self._stop_token_ids = request.stop_token_ids
+
+    def count_max_blocks(self, block_size: int) -> int:
+        # The final token is never an input, so it needs no KV.
+        return math.ceil((self.max_length - 1) / block_size)
+
+    @property
+    def position(self) -> int:
+        return len(self.tokens) - self.prompt_length
+
+    @property
+    def finish_reason(self) -> FinishReason | None:
+        if self.position and self.tokens[-1] in self._stop_token_ids:
+            return "stop"
+        return "length" if len(self.tokens) >= self.max_length else None

@@ -1,0 +1,1 @@
+"""The sessions that have a client: their commands, tokens and subscribers."""

@@ -1,0 +1,1 @@
+"""Queues sessions and assigns them to replica groups."""

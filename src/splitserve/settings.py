@@ -1,0 +1,21 @@
+"""The operator's choices."""
+
+from dataclasses import dataclass
+
+from splitserve.placement.replication import Replication
+
+
+@dataclass(frozen=True)
+class Settings:
+    # Steps in flight through one worker. A small fixed value saves CPU time, but leaves devices
+    # idle. Set it if workers share their cores. See journal/batching.md.
+    pipeline_depth: int | None = None
+    eviction_timeout_s: float = 15.0
+    max_running: int = 256  # Sequences per group.
+    max_queued: int = 256  # Sequences per tenant.
+    has_credentials: bool = False  # Without them, only loopback workers may be added.
+    replication: Replication = Replication.STREAM
+    # A fixed margin for late replies makes detection times predictable. It is off because a value
+    # that suits a quiet host reroutes needlessly on a noisy one. Set it on dedicated hardware whose
+    # jitter is known. See journal/failure-detection.md.
+    fixed_deadline_s: float | None = None

@@ -1,0 +1,1 @@
+"""Keeps full KV blocks on disk across a restart."""

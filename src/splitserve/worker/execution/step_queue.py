@@ -1,0 +1,221 @@
+"""Takes each step from its arrival, through the device, to the next hop of its route."""
+
+from collections import deque
+from typing import NamedTuple
+
+from msgspec.structs import replace
+from xxhash import xxh3_64_digest
+
+from splitserve.protocol.worker import ChainedStep, FinishedStep, Step, StepRejected, StepResult
+from splitserve.tensor.device import Batch, DeviceError
+from splitserve.worker.execution.chained_steps import ChainedSteps
+from splitserve.worker.execution.sampling_records import SamplingRecords, UnknownRecordError
+from splitserve.worker.fencing import Membership, Origin
+from splitserve.worker.interface import Effects, RunResult
+from splitserve.worker.kv.step_plan import StepPlan, StepRejectedError, plan_step
+from splitserve.worker.replica import KvReplica
+
+MAX_WAITING_STEPS = 256
+MAX_SUBMITTED_STEPS = 2  # With the next step already checked, the device never waits for the core.
+MAX_FINISHED_STEPS = 1024
+
+
+class _WaitingStep(NamedTuple):
+    step: Step
+    origin: Origin | None
+    sampling: list[bytes]  # Whole records; empty unless this worker is the last of the route.
+    arrived_at: float
+
+
+class _SubmittedStep(NamedTuple):
+    step: Step
+    origin: Origin | None
+    plan: StepPlan
+    replica: KvReplica
+    arrived_at: float
+
+
+class StepQueue:
+    def __init__(self, effects: Effects, membership: Membership) -> None:
+        self.step_count = 0
+        self.overrun_count = 0
+        self._sampling_records = SamplingRecords()
+        self._effects = effects
+        self._membership = membership
+        self._chained = ChainedSteps()
+        self._waiting: deque[_WaitingStep] = deque()
+        self._submitted: deque[_SubmittedStep] = deque()
+        self._is_head_dependent = False  # The first waiting step needs an idle device.
+        self._running_since = 0.0
+        # With their end times.
+        self._finished: deque[tuple[FinishedStep, float]] = deque(maxlen=MAX_FINISHED_STEPS)
+
+    def add_step(self, step: Step, origin: Origin | None, now: float) -> None:
+        if not self._membership.is_step_allowed(step, origin):
+            return
+        if origin or not step.is_chainable or self._chained.claim_step(step):
+            self._enqueue_step(step, origin, now)
+
+    def add_chained_step(self, chained: ChainedStep, now: float) -> None:
+        if self._membership.is_step_allowed(chained.step, None):
+            for step in self._chained.add_chained_step(chained):
+                self._enqueue_step(step, None, now)
+
+    def add_source_result(self, result: StepResult, sender_id: int, now: float) -> None:
+        for step in self._chained.add_result(result, sender_id):
+            self._enqueue_step(step, None, now)
+
+    def handle_tick(self, now: float) -> None:
+        self._sampling_records.evict_records(now)
+        self._chained.handle_tick(now)
+
+    def drop_fenced_steps(self) -> None:
+        self._chained.discard_inputs()
+        is_allowed = self._membership.is_step_allowed
+        self._waiting = deque(item for item in self._waiting if is_allowed(item.step, item.origin))
+
+    def submit_steps(self, replica: KvReplica | None, now: float) -> None:
+        """Check waiting steps in order, and pass them to the device while it has room."""
+        while (
+            self._waiting
+            and len(self._submitted) < MAX_SUBMITTED_STEPS
+            and not self._is_head_dependent
+        ):
+            if replica is None:
+                self._reject_step(self._waiting.popleft().step, "the worker has no KV pool")
+            elif replica.streamer.has_backpressure(now):
+                return
+            elif self._try_step(self._waiting[0], replica, now):
+                self._waiting.popleft()
+            else:
+                self._is_head_dependent = True
+
+    def finish_step(self, result: RunResult, current_replica: KvReplica | None, now: float) -> None:
+        step, origin, plan, replica, arrived_at = self._submitted.popleft()
+        wait_us = _to_microseconds(self._running_since - arrived_at)
+        self._running_since, self._is_head_dependent = now, False
+        if isinstance(result.outputs, DeviceError):
+            self._reject_step(step, str(result.outputs))
+        elif plan.damaged_blocks:
+            replica.cache.discard_step(plan)
+            states = replica.cache.table.encode_states(plan.damaged_blocks)
+            self._reject_step(step, f"block {plan.damaged_blocks[0]} was damaged", states)
+        elif replica is current_replica and self._membership.is_step_allowed(step, origin):
+            self._forward_step(step, plan, result.outputs, now)
+            new_ranges, token_count = replica.cache.commit_step(plan)
+            row_count, duration_us = len(plan.batch.positions), _to_microseconds(result.duration_s)
+            finished = FinishedStep(step.step_id, row_count, duration_us, 0, wait_us)
+            self._finished.append((finished, now))
+            self.step_count += 1
+            self.overrun_count += result.is_overrun
+            replica.cache.unpin_blocks(plan)
+            replica.streamer.append_ranges(new_ranges, token_count)
+            return
+        else:
+            replica.cache.discard_step(plan)
+        replica.cache.unpin_blocks(plan)
+
+    def list_pending_steps(self) -> list[int]:
+        submitted_ids = [submitted.step.step_id for submitted in self._submitted]
+        return submitted_ids + [waiting.step.step_id for waiting in self._waiting]
+
+    def measure_running_step(self, now: float) -> tuple[int, int]:
+        """Return the microseconds and the row count of the step on the device, or zeros."""
+        if not self._submitted:
+            return 0, 0
+        row_count = len(self._submitted[0].plan.batch.positions)
+        return _to_microseconds(now - self._running_since), row_count
+
+    def pop_finished_steps(self, now: float) -> list[FinishedStep]:
+        steps = [replace(step, age_us=_to_microseconds(now - end)) for step, end in self._finished]
+        self._finished.clear()
+        return steps
+
+    def _enqueue_step(self, step: Step, origin: Origin | None, now: float) -> None:
+        if len(self._waiting) >= MAX_WAITING_STEPS:
+            self._reject_step(step, f"the queue is full ({MAX_WAITING_STEPS} steps)")
+            return
+        is_last_hop = step.route[-1] == self._membership.configuration.worker_id
+        try:
+            records = (
+                self._sampling_records.resolve_records(step.sampling, now) if is_last_hop else []
+            )
+        except UnknownRecordError as error:
+            self._reject_step(step, str(error), is_record_unknown=True)
+        except StepRejectedError as error:
+            self._reject_step(step, str(error))
+        else:
+            self._waiting.append(_WaitingStep(step, origin, records, now))
+
+    def _try_step(self, waiting: _WaitingStep, replica: KvReplica, now: float) -> bool:
+        """Submit or reject a step. Return False if the outcome depends on a submitted step."""
+        step, origin, sampling, arrived_at = waiting
+        try:
+            plan = plan_step(replica.cache.table, step, sampling)
+        except StepRejectedError as error:
+            if self._submitted:
+                return False
+            self._reject_step(
+                step, str(error), error.block_states, replica.cache.table.change_count
+            )
+            return True
+        if not replica.cache.can_pin(plan):
+            return False
+        if not self._submitted:
+            self._running_since = now
+        replica.cache.pin_blocks(plan)
+        self._submitted.append(_SubmittedStep(step, origin, plan, replica, arrived_at))
+        graph = self._membership.configuration.graph
+        self._effects.submit_run(graph, plan.batch, replica.cache.layout.layer_count)
+        return True
+
+    def _forward_step(self, step: Step, plan: StepPlan, outputs: bytes, now: float) -> None:
+        next_hop = step.route.index(self._membership.configuration.worker_id) + 1
+        is_last_hop, trace = next_hop == len(step.route), step.trace
+        logprobs = None
+        if is_last_hop:
+            token_bytes = 4 * len(plan.batch.output_rows)
+            outputs, logprobs = outputs[:token_bytes], outputs[token_bytes:] or None
+        if trace is not None:
+            trace += hash_outputs(outputs, plan.batch, is_sampled=is_last_hop)
+        if is_last_hop:
+            if step.is_chainable and outputs:
+                self._send_to_first_worker(step, outputs, now)
+            result = StepResult(step.step_id, step.epoch, outputs, trace, logprobs)
+            self._effects.send_to_coordinator(result)
+        else:
+            forwarded = replace(step, inputs=outputs, trace=trace)
+            self._effects.send_to_peer(step.route[next_hop], forwarded)
+
+    def _send_to_first_worker(self, step: Step, outputs: bytes, now: float) -> None:
+        result = StepResult(step.step_id, step.epoch, outputs)
+        if len(step.route) == 1:
+            self.add_source_result(result, step.route[0], now)
+        else:
+            self._effects.send_to_peer(step.route[0], result)
+
+    def _reject_step(
+        self,
+        step: Step,
+        reason: str,
+        block_states: bytes = b"",
+        change_count: int = 0,
+        *,
+        is_record_unknown: bool = False,
+    ) -> None:
+        rejection = StepRejected(
+            step.step_id, step.epoch, reason, block_states, change_count, is_record_unknown
+        )
+        self._effects.send_to_coordinator(rejection)
+
+
+def hash_outputs(outputs: bytes, batch: Batch, *, is_sampled: bool) -> bytes:
+    """Return one digest per output row of `batch`: of its token id or of its hidden state."""
+    row_count = len(batch.output_rows if is_sampled else batch.positions)
+    rows = range(row_count) if is_sampled else batch.output_rows.tolist()
+    size = len(outputs) // max(row_count, 1)
+    return b"".join([xxh3_64_digest(outputs[row * size : (row + 1) * size]) for row in rows])
+
+
+def _to_microseconds(seconds: float) -> int:
+    return round(seconds * 1e6)

@@ -1,0 +1,86 @@
+"""Fencing: which coordinator and which peers a worker accepts."""
+
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from splitserve.protocol.worker import AttachScheduler, Configure, Hello, Member, Step
+from splitserve.worker.interface import CommandError
+
+_UNCONFIGURED = Configure(
+    version=0, epoch=0, worker_id=-1, graph="", members=[], replicas=[], successors=[]
+)
+
+
+class Origin(NamedTuple):
+    """The sender's stamp on a peer's frame."""
+
+    incarnation: int
+    epoch: int
+
+
+class Membership:
+    def __init__(self, incarnation: int) -> None:
+        self.configuration = _UNCONFIGURED
+        self.peers: dict[int, Member] = {}  # By worker id. Empty while this worker is fenced.
+        self.kv_pool = ""  # The handle that the coordinator last asked for.
+        self._incarnation = incarnation
+        self._hello: Hello | None = None
+        self._own_member: Member | None = None
+        self._peers_by_incarnation: dict[int, Member] = {}
+
+    def accept_hello(self, hello: Hello, *, has_coordinator: bool) -> bool:
+        """Return whether the worker left another cluster. Raise `CommandError` to refuse."""
+        previous = self._hello or hello
+        is_other_cluster = hello.cluster_id != previous.cluster_id
+        if is_other_cluster:
+            if has_coordinator:
+                raise CommandError(
+                    f"cluster_id is {hello.cluster_id!r}, but the worker is in use by a "
+                    f"coordinator of cluster {previous.cluster_id!r}"
+                )
+            self.set_configuration(_UNCONFIGURED)
+            self.kv_pool = ""
+        elif hello.term < previous.term:
+            raise CommandError(f"term {hello.term} is older than the worker's term {previous.term}")
+        self._hello = hello
+        return is_other_cluster
+
+    def is_scheduler_allowed(self, attachment: AttachScheduler) -> bool:
+        """Groups use the same block generations, so a late message must not reach another's KV."""
+        term = self._hello.term if self._hello else -1
+        return attachment == AttachScheduler(term, self._incarnation, self.kv_pool)
+
+    def set_configuration(self, configuration: Configure) -> None:
+        self.configuration = configuration
+        members = {member.worker_id: member for member in configuration.members}
+        own_member = members.pop(configuration.worker_id, None)
+        is_listed = own_member is not None and own_member.incarnation == self._incarnation
+        self._own_member = own_member if is_listed else None
+        self.peers = members if is_listed else {}
+        self._peers_by_incarnation = {peer.incarnation: peer for peer in self.peers.values()}
+
+    def leave_group(self) -> None:
+        """Fence this worker until its next `Configure`."""
+        self.set_configuration(replace(self.configuration, members=[]))
+
+    def find_sender(self, origin: Origin) -> Member | None:
+        """Return the peer that sent a frame, or None if either end is fenced."""
+        peer = self._peers_by_incarnation.get(origin.incarnation)
+        return peer if peer and origin.epoch >= peer.join_epoch else None
+
+    def is_step_allowed(self, step: Step, origin: Origin | None) -> bool:
+        """Check the epochs and the route of a step. `origin` is None for the coordinator."""
+        member = self._own_member
+        if not member or step.epoch < member.join_epoch or step.route.count(member.worker_id) != 1:
+            return False
+        hop = step.route.index(member.worker_id)
+        if origin is None:
+            return hop == 0
+        sender = self.find_sender(origin)
+        return (
+            sender is not None
+            and step.epoch >= sender.join_epoch
+            and hop > 0
+            and step.route[hop - 1] == sender.worker_id
+        )

@@ -1,0 +1,1 @@
+"""The KV pool, and the rules that guard every access to it."""

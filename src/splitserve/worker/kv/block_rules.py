@@ -1,0 +1,278 @@
+"""The per-row work of the KV block rules, compiled: it lies on the path of every token.
+
+Each function takes the block table as an array of `BLOCK`, and packed records as they arrived.
+"""
+
+import enum
+from collections.abc import Callable
+from typing import Any, TypeAlias, TypeVar, cast
+
+import numba
+import numpy as np
+from numpy.typing import NDArray
+from xxhash import xxh3_64_hexdigest
+
+from splitserve.protocol.peer import KV_RANGE
+from splitserve.protocol.worker import NO_BLOCK, SEGMENT
+from splitserve.tensor.kernels.compiler import lock_compilation
+
+BLOCK = np.dtype(
+    [
+        ("generation", "i8"),  # 0 for a block that is not in use.
+        ("parent_generation", "i8"),
+        ("parent", "i4"),
+        ("valid_length", "i4"),
+        ("pin_count", "i4"),
+        ("is_overwritten", "?"),  # A submitted step is writing another generation into it.
+    ],
+    align=True,
+)
+
+Records: TypeAlias = NDArray[Any]
+Indices: TypeAlias = NDArray[np.int32]
+_Function = TypeVar("_Function", bound=Callable[..., Any])
+
+_SEGMENT_BYTES, _RANGE_BYTES = SEGMENT.itemsize, KV_RANGE.itemsize
+_BLOCKS, _BYTES = numba.from_dtype(BLOCK)[::1], numba.typeof(b"")
+_INT, _VECTOR, _EXTENTS = numba.int64, numba.int32[::1], numba.int32[:, ::1]
+# Numba's cache sees only changes to this file, so an entry's name covers the imported constants.
+_IMPORTS_DIGEST = xxh3_64_hexdigest(repr((SEGMENT, KV_RANGE, NO_BLOCK)).encode())
+
+
+class Failure(enum.IntEnum):
+    GENERATION = 0
+    VALID_LENGTH = 1
+    DEPTH = 2
+
+
+def _compile(*parameters: Any) -> Callable[[_Function], _Function]:
+    """Compile on import, so that no step waits for the compiler."""
+
+    def compile_function(function: _Function) -> _Function:
+        function.__qualname__ = f"{function.__name__}_{_IMPORTS_DIGEST}"
+        with lock_compilation(function):
+            return cast(_Function, numba.njit(parameters, cache=True, boundscheck=True)(function))
+
+    return compile_function
+
+
+# An extent is a row of (block, offset, token count), as in `Device.read_kv`.
+
+
+@_compile(_BLOCKS, _INT, _INT)
+def _has_generation(blocks: Records, block: int, generation: int) -> bool:
+    return bool(0 <= block < len(blocks) and 0 < generation == blocks[block]["generation"])
+
+
+@_compile(_BLOCKS, _INT, _INT, _VECTOR)
+def _claim_extent(blocks: Records, block: int, end: int, extent: Indices) -> None:
+    """Treat the positions before `end` as valid for now, and store the new ones in `extent`."""
+    length = blocks[block]["valid_length"]
+    extent[0], extent[1], extent[2] = block, length, max(end - length, 0)
+    blocks[block]["valid_length"] += extent[2]
+
+
+@_compile(_BLOCKS, _EXTENTS)
+def _undo_claims(blocks: Records, extents: Indices) -> None:
+    for index in range(len(extents)):
+        blocks[extents[index, 0]]["valid_length"] -= extents[index, 2]
+
+
+# Steps
+
+
+@_compile(_BYTES, _INT, _INT)
+def count_segment_rows(packed: bytes, block_count: int, block_size: int) -> int:
+    """Return -1 if a segment is truncated or out of bounds. The functions below assume neither."""
+    if len(packed) % _SEGMENT_BYTES:
+        return -1
+    row_count = 0
+    for segment in np.frombuffer(packed, SEGMENT):
+        if not (
+            0 <= segment["block"] < block_count
+            and 0 <= segment["position"] < block_count * block_size
+            and 0 < segment["row_count"] <= block_size - segment["position"] % block_size
+        ):
+            return -1
+        row_count += segment["row_count"]
+    return row_count
+
+
+@_compile(_BLOCKS, _BYTES, _INT)
+def check_segments(
+    blocks: Records, packed: bytes, block_size: int
+) -> tuple[list[tuple[int, int, int]], Indices]:
+    """Require every earlier position of each segment to be valid, or to precede it in the step.
+
+    Return each failure as (block, `Failure`, expected value), and each segment's new extent.
+    """
+    segments = np.frombuffer(packed, SEGMENT)
+    failures, extents = [], np.zeros((len(segments), 3), np.int32)
+    for index, segment in enumerate(segments):
+        tail = block = segment["block"]
+        generation = segment["generation"]
+        depth, offset = divmod(segment["position"], block_size)
+        required_length = offset
+        for remaining_depth in range(depth, -1, -1):
+            if not _has_generation(blocks, block, generation):
+                failures.append((block, Failure.GENERATION.value, generation))
+                break
+            state = blocks[block]
+            if state["valid_length"] < required_length:
+                failures.append((block, Failure.VALID_LENGTH.value, required_length))
+            if (state["parent"] == NO_BLOCK) != (remaining_depth == 0):
+                failures.append((tail, Failure.DEPTH.value, depth))
+                break
+            block, generation = state["parent"], state["parent_generation"]
+            required_length = block_size
+        _claim_extent(blocks, tail, offset + segment["row_count"], extents[index])
+    _undo_claims(blocks, extents)
+    return failures, extents
+
+
+@_compile(_BLOCKS, _BYTES, _INT, _EXTENTS)
+def index_rows(
+    blocks: Records, packed: bytes, block_size: int, new_extents: Indices
+) -> tuple[Indices, Indices, Indices, NDArray[np.bool_], Indices, Indices]:
+    """Return the five arrays of a `Batch` for checked segments, and the blocks that they read."""
+    segments = np.frombuffer(packed, SEGMENT)
+    row_count = output_count = read_count = table_length = 0
+    for segment in segments:
+        row_count += segment["row_count"]
+        output_count += segment["is_sampled"] != 0
+        read_count += segment["position"] // block_size + 1
+        table_length = max(table_length, segment["position"] // block_size + 1)
+    positions, table_indices = np.empty(row_count, np.int32), np.empty(row_count, np.int32)
+    block_tables = np.zeros((len(segments), table_length), np.int32)
+    write_mask, output_rows = np.empty(row_count, np.bool_), np.empty(output_count, np.int32)
+    read_blocks = np.empty(read_count, np.int32)
+
+    row = output_count = read_count = 0
+    for index, segment in enumerate(segments):
+        block, end = segment["block"], segment["position"] + segment["row_count"]
+        for depth in range(segment["position"] // block_size, -1, -1):
+            block_tables[index, depth] = read_blocks[read_count] = block
+            block, read_count = blocks[block]["parent"], read_count + 1
+        for position in range(segment["position"], end):
+            positions[row], table_indices[row] = position, index
+            write_mask[row] = position >= end - new_extents[index, 2]
+            row += 1
+        if segment["is_sampled"]:
+            output_rows[output_count] = row - 1
+            output_count += 1
+    return positions, table_indices, block_tables, write_mask, output_rows, read_blocks
+
+
+@_compile(_BLOCKS, _VECTOR, _INT)
+def add_pins(blocks: Records, indices: Indices, amount: int) -> None:
+    for block in indices:
+        blocks[block]["pin_count"] += amount
+
+
+@_compile(_BLOCKS, _VECTOR, _EXTENTS)
+def has_conflict(blocks: Records, read_blocks: Indices, new_extents: Indices) -> bool:
+    """Return whether a step would write a pinned block, or read one that is being overwritten."""
+    is_found = False
+    for index in range(len(new_extents)):
+        is_found |= new_extents[index, 2] > 0 and blocks[new_extents[index, 0]]["pin_count"] > 0
+    for block in read_blocks:
+        is_found |= blocks[block]["is_overwritten"]
+    return is_found
+
+
+@_compile(_BLOCKS, _EXTENTS, _INT, numba.int64[::1], _INT)
+def extend_blocks(
+    blocks: Records, extents: Indices, block_size: int, changed_at: Records, change_count: int
+) -> list[int]:
+    """Make the positions of `extents` valid, and return the blocks that this fills."""
+    full_blocks = []
+    for index in range(len(extents)):
+        block, offset, token_count = extents[index, 0], extents[index, 1], extents[index, 2]
+        if token_count:
+            blocks[block]["valid_length"], changed_at[block] = offset + token_count, change_count
+            if offset + token_count == block_size:
+                full_blocks.append(block)
+    return full_blocks
+
+
+# KV ranges
+
+
+@_compile(_BLOCKS, _EXTENTS)
+def label_extents(blocks: Records, extents: Indices) -> tuple[NDArray[np.uint8], int]:
+    """Return the non-empty extents as packed ranges of their blocks' current generations.
+
+    Also return their token count.
+    """
+    packed = np.empty(len(extents) * _RANGE_BYTES, np.uint8)
+    ranges, range_count, token_count = np.frombuffer(packed, KV_RANGE), 0, 0
+    for index in range(len(extents)):
+        if extents[index, 2]:
+            block, kv_range = extents[index, 0], ranges[range_count]
+            kv_range["block"], kv_range["generation"] = block, blocks[block]["generation"]
+            kv_range["offset"], kv_range["token_count"] = extents[index, 1], extents[index, 2]
+            range_count, token_count = range_count + 1, token_count + extents[index, 2]
+    return packed[: range_count * _RANGE_BYTES], token_count
+
+
+@_compile(_BYTES, _INT)
+def count_range_tokens(packed: bytes, block_size: int) -> int:
+    """Return -1 if a range is truncated or exceeds a block. The functions below assume neither."""
+    if len(packed) % _RANGE_BYTES:
+        return -1
+    token_count = 0
+    for kv_range in np.frombuffer(packed, KV_RANGE):
+        offset = kv_range["offset"]
+        if not 0 <= offset <= offset + kv_range["token_count"] <= block_size:
+            return -1
+        token_count += kv_range["token_count"]
+    return token_count
+
+
+@_compile(_BLOCKS, _BYTES)
+def has_pinned_range(blocks: Records, packed: bytes) -> bool:
+    is_found = False
+    for kv_range in np.frombuffer(packed, KV_RANGE):
+        block = kv_range["block"]
+        is_found |= 0 <= block < len(blocks) and blocks[block]["pin_count"] > 0
+    return is_found
+
+
+@_compile(_BLOCKS, _BYTES)
+def select_appendable(blocks: Records, packed: bytes) -> tuple[Indices, int]:
+    """Return the end of each range that continues its block's valid positions, and their total."""
+    ranges = np.frombuffer(packed, KV_RANGE)
+    extents, token_count = np.zeros((len(ranges), 3), np.int32), 0
+    for index, kv_range in enumerate(ranges):
+        block, offset = kv_range["block"], kv_range["offset"]
+        is_current = _has_generation(blocks, block, kv_range["generation"])
+        if is_current and offset <= blocks[block]["valid_length"]:
+            _claim_extent(blocks, block, offset + kv_range["token_count"], extents[index])
+            token_count += extents[index, 2]
+    _undo_claims(blocks, extents)
+    return extents, token_count
+
+
+@_compile(_BLOCKS, _BYTES, _INT)
+def select_readable(blocks: Records, packed: bytes, token_limit: int) -> tuple[Indices, bool, int]:
+    """Return the valid part of the ranges, up to `token_limit` tokens.
+
+    Also return whether it includes the start of a block, and the number of leading ranges that the
+    limit did not truncate.
+    """
+    ranges = np.frombuffer(packed, KV_RANGE)
+    extents, token_count, has_start = np.zeros((len(ranges), 3), np.int32), 0, False
+    for index, kv_range in enumerate(ranges):
+        block, offset = kv_range["block"], kv_range["offset"]
+        is_current = _has_generation(blocks, block, kv_range["generation"])
+        if not is_current or blocks[block]["is_overwritten"]:
+            continue
+        end = min(blocks[block]["valid_length"], offset + kv_range["token_count"])
+        if end <= offset:
+            continue
+        extents[index, 0], extents[index, 1] = block, offset
+        extents[index, 2] = min(end - offset, token_limit - token_count)
+        token_count, has_start = token_count + end - offset, has_start or offset == 0
+        if token_count > token_limit:
+            return extents, has_start, index
+    return extents, has_start, len(ranges)

@@ -1,0 +1,1 @@
+"""Copies KV between the replicas of a shard."""

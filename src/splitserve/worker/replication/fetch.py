@@ -1,0 +1,102 @@
+"""Catch-up: pulls missing KV from another copy of the shard, paced.
+
+Only the source knows how long a block is. So a read names several blocks and a token limit, and
+concurrent reads name different blocks. A reply shares the connection of the source's live stream,
+so the stream continues a finished block without a gap.
+"""
+
+import itertools
+from typing import NamedTuple
+
+import numpy as np
+
+from splitserve.protocol.peer import KV_RANGE, KvRead, KvReadReply
+from splitserve.protocol.worker import Member, pack_records
+from splitserve.rpc.pacing import BulkPacer, PacedRequest
+from splitserve.worker.interface import Effects
+from splitserve.worker.kv.blocks import MAX_GENERATION
+from splitserve.worker.kv.cache import KvCache
+
+READ_TIMEOUT_S = 0.5
+MIN_READ_RANGES = 4
+MAX_READ_RANGES = 64
+
+_BlockKey = tuple[int, int]  # Block and generation.
+
+
+class _OpenRead(NamedTuple):
+    request: PacedRequest
+    keys: list[_BlockKey]
+
+
+class KvFetcher:
+    def __init__(self, effects: Effects, cache: KvCache) -> None:
+        self.source: Member | None = None
+        self._effects = effects
+        self._cache = cache
+        self._pacer = BulkPacer()
+        # The tokens received per block, which exceed its valid length while a write is deferred.
+        self._queue: dict[_BlockKey, int] = {}
+        self._reads: dict[int, _OpenRead] = {}
+        self._read_ids = itertools.count(1)
+        self._range_limit = MIN_READ_RANGES
+
+    def replace_queue(self, source: Member | None, blocks: list[_BlockKey], now: float) -> None:
+        if source != self.source:
+            self.source, self._pacer = source, BulkPacer()
+            self._reads.clear()
+        blocks = blocks[: self._cache.layout.block_count] if source else []
+        self._queue = dict.fromkeys(filter(self._is_incomplete, blocks), 0)
+        self._send_reads(now)
+
+    def handle_reply(self, reply: KvReadReply, now: float) -> None:
+        read = self._reads.pop(reply.read_id, None)
+        if read is None:
+            return
+        self._pacer.finish_request(read.request, len(reply.payload.data), now, reply.replied_at)
+        ranges = np.frombuffer(reply.payload.ranges, KV_RANGE).tolist()
+        for block, generation, offset, token_count in ranges:
+            if (block, generation) in self._queue:
+                self._queue[block, generation] = offset + token_count
+        for key in read.keys[: reply.finished_count]:
+            self._queue.pop(key, None)
+        self._range_limit = min(max(4 * reply.finished_count, MIN_READ_RANGES), MAX_READ_RANGES)
+        self._send_reads(now)
+
+    def handle_tick(self, now: float) -> None:
+        for read_id, read in list(self._reads.items()):
+            if now - read.request.sent_at > READ_TIMEOUT_S:
+                self._pacer.cancel_request(self._reads.pop(read_id).request)
+        self._send_reads(now)
+
+    def _is_incomplete(self, key: _BlockKey) -> bool:
+        block, generation = key
+        table = self._cache.table
+        return (
+            table.is_in_range(block)
+            and table.get_generation(block) <= generation <= MAX_GENERATION
+            and table.get_valid_length(block, generation) < table.block_size
+        )
+
+    def _send_reads(self, now: float) -> None:
+        while (
+            self.source
+            and (keys := self._select_blocks())
+            and (request := self._pacer.start_request(now))
+        ):
+            ranges = pack_records(map(self._get_missing_range, keys), KV_RANGE)
+            read = KvRead(next(self._read_ids), ranges, self._cache.count_tokens(request.size))
+            if not self._effects.send_to_peer(self.source.worker_id, read):
+                self._pacer.cancel_request(request)
+                return
+            self._reads[read.read_id] = _OpenRead(request, keys)
+
+    def _select_blocks(self) -> list[_BlockKey]:
+        in_flight = {key for read in self._reads.values() for key in read.keys}
+        idle = (key for key in self._queue if key not in in_flight)
+        return list(itertools.islice(idle, self._range_limit))
+
+    def _get_missing_range(self, key: _BlockKey) -> tuple[int, ...]:
+        table = self._cache.table
+        offset = max(table.get_valid_length(*key), self._queue[key])
+        return *key, offset, table.block_size - offset

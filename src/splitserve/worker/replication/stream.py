@@ -1,0 +1,147 @@
+"""Streams newly computed KV to the replicas, with flow control.
+
+A window bounds the unacknowledged bytes, so a replica that resumes after a pause releases little
+onto the link. Ranges beyond the window wait in a backlog. For a replica that acknowledges, a long
+backlog delays new steps; for a silent one it is discarded, and `FetchBlocks` repairs the gap.
+"""
+
+from collections import deque
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+
+from splitserve.protocol.peer import KV_RANGE, KvAppend, KvPayload
+from splitserve.protocol.worker import Member, pack_records
+from splitserve.worker.interface import Effects
+from splitserve.worker.kv.cache import KvCache
+
+ACK_INTERVAL_BYTES = 24 * 2**10  # Also the message size, so a busy stream is acknowledged often.
+MIN_WINDOW_BYTES = 128 * 2**10  # 26 ms at 40 Mbit/s.
+WINDOW_DURATION_S = 0.025  # On a faster link, the window is what was acknowledged in this time.
+BACKPRESSURE_TIMEOUT_S = 0.06  # The longest that a silent replica delays a step.
+BACKLOG_TIMEOUT_S = 0.25
+ACK_RETRY_S = 0.1
+
+
+class _ReplicaStream:
+    def __init__(self, effects: Effects, cache: KvCache, worker_id: int) -> None:
+        self._effects = effects
+        self._cache = cache
+        self._worker_id = worker_id
+        self._backlog: deque[tuple[bytes, int]] = deque()  # Ranges and tokens per message.
+        self._backlog_tokens = 0
+        self._message_tokens = cache.count_tokens(ACK_INTERVAL_BYTES)
+        self._window_bytes = MIN_WINDOW_BYTES
+        self._sent_offset = 0
+        self._requested_offset = 0  # The last `ack_offset` sent.
+        self._acknowledged_offset = 0
+        self._requested_at = 0.0
+        self._waiting_since = 0.0  # For the next acknowledgement.
+        self._recent_acks: deque[tuple[float, int]] = deque()  # Time and offset.
+
+    def append_ranges(self, ranges: bytes, token_count: int) -> None:
+        if token_count > self._message_tokens:
+            self._backlog += _split_ranges(ranges, self._message_tokens)
+        elif token_count:
+            self._backlog.append((ranges, token_count))
+        self._backlog_tokens += token_count
+
+    def handle_ack(self, offset: int, now: float) -> None:
+        if not self._acknowledged_offset < offset <= self._requested_offset:
+            return
+        self._acknowledged_offset, self._waiting_since = offset, now
+        self._recent_acks.append((now, offset))
+        while self._recent_acks[0][0] < now - WINDOW_DURATION_S:
+            self._recent_acks.popleft()
+        self._window_bytes = max(offset - self._recent_acks[0][1], MIN_WINDOW_BYTES)
+        self.send_backlog(now)
+
+    def handle_tick(self, now: float) -> None:
+        silence_s = self._get_silence(now)
+        if silence_s > BACKLOG_TIMEOUT_S:
+            self._discard_backlog()
+        if min(silence_s, now - self._requested_at) > ACK_RETRY_S:
+            # The request or its acknowledgement may have been lost with a connection.
+            empty_payload, _ = self._cache.read_payload(b"", 0)
+            self._send_payload(empty_payload, now, requests_ack=True)
+
+    def has_backpressure(self, now: float) -> bool:
+        is_backlog_long = self._backlog_tokens * self._cache.token_bytes > self._window_bytes
+        return is_backlog_long and self._get_silence(now) <= BACKPRESSURE_TIMEOUT_S
+
+    def _get_silence(self, now: float) -> float:
+        is_waiting = self._acknowledged_offset < self._requested_offset
+        return now - self._waiting_since if is_waiting else 0.0
+
+    def _discard_backlog(self) -> None:
+        self._backlog.clear()
+        self._backlog_tokens = 0
+
+    def send_backlog(self, now: float) -> None:
+        while self._backlog and self._sent_offset - self._acknowledged_offset < self._window_bytes:
+            ranges, token_count = self._backlog.popleft()
+            self._backlog_tokens -= token_count
+            payload, _ = self._cache.read_payload(ranges, token_count)
+            self._sent_offset += len(payload.data)
+            requests_ack = self._sent_offset - self._requested_offset >= ACK_INTERVAL_BYTES
+            self._send_payload(payload, now, requests_ack=requests_ack)
+
+    def _send_payload(self, payload: KvPayload, now: float, *, requests_ack: bool) -> None:
+        if requests_ack:
+            if self._acknowledged_offset == self._requested_offset:
+                self._waiting_since = now
+            self._requested_offset, self._requested_at = self._sent_offset, now
+        message = KvAppend(payload, self._sent_offset if requests_ack else 0)
+        if not self._effects.send_to_peer(self._worker_id, message):
+            self._discard_backlog()
+            self._acknowledged_offset = self._requested_offset = self._sent_offset
+
+
+def _split_ranges(ranges: bytes, token_limit: int) -> Iterator[tuple[bytes, int]]:
+    part, part_tokens = [], 0
+    for block, generation, offset, token_count in np.frombuffer(ranges, KV_RANGE).tolist():
+        end = offset + token_count
+        while offset < end:
+            count = min(end - offset, token_limit - part_tokens)
+            part.append((block, generation, offset, count))
+            offset, part_tokens = offset + count, part_tokens + count
+            if part_tokens == token_limit:
+                yield pack_records(part, KV_RANGE), part_tokens
+                part, part_tokens = [], 0
+    if part:
+        yield pack_records(part, KV_RANGE), part_tokens
+
+
+class KvStreamer:
+    """The streams of one KV pool."""
+
+    def __init__(self, effects: Effects, cache: KvCache) -> None:
+        self._effects = effects
+        self._cache = cache
+        self._streams: dict[Member, _ReplicaStream] = {}
+
+    def set_replicas(self, replicas: Iterable[Member]) -> None:
+        self._streams = {
+            replica: self._streams.get(replica)
+            or _ReplicaStream(self._effects, self._cache, replica.worker_id)
+            for replica in replicas
+        }
+
+    def append_ranges(self, ranges: bytes, token_count: int) -> None:
+        for stream in self._streams.values():
+            stream.append_ranges(ranges, token_count)
+
+    def send_backlog(self, now: float) -> None:
+        for stream in self._streams.values():
+            stream.send_backlog(now)
+
+    def handle_ack(self, sender: Member, offset: int, now: float) -> None:
+        if stream := self._streams.get(sender):
+            stream.handle_ack(offset, now)
+
+    def handle_tick(self, now: float) -> None:
+        for stream in self._streams.values():
+            stream.handle_tick(now)
+
+    def has_backpressure(self, now: float) -> bool:
+        return any(stream.has_backpressure(now) for stream in self._streams.values())
