@@ -20,6 +20,8 @@ WorkerState = Literal[
     "healthy", "suspect", "down", "loading", "restoring", "draining", "drained", "spare", "refused"
 ]
 
+LOGPROB_PAGE_SIZE = 64 * 1024  # The most bytes of log probabilities in one reply.
+
 
 class Message(msgspec.Struct, array_like=True, tag=True, gc=False):
     pass
@@ -130,7 +132,11 @@ class SessionSnapshot(Message):
     finish_reason: FinishReason | None
     pause_reason: str | None
     tag: int = 0  # Unlike the session id, it is never reused.
-    logprobs: bytearray = bytearray()  # `SamplingParams.logprob_bytes` for each token.
+    # `SamplingParams.logprob_bytes` for each token. Empty unless the request subscribes.
+    logprobs: bytearray = bytearray()
+    # If set, the tokens end with the page of `logprobs`, and the channel is not subscribed.
+    # `GetSession` with `known_position` requests the next page.
+    is_partial: bool = False
 
 
 class SessionUpdate(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):
@@ -142,6 +148,7 @@ class SessionUpdate(msgspec.Struct, array_like=True, gc=False, omit_defaults=Tru
     finish_reason: FinishReason | None
     pause_reason: str | None
     logprobs: bytes | None = None  # They end with those of the token at `position`.
+    is_partial: bool = False  # As in `SessionSnapshot`.
 
 
 class SessionUpdates(Message):

@@ -14,6 +14,7 @@ from splitserve.coordinator.interface import Effects
 from splitserve.protocol.ids import generate_ids
 from splitserve.protocol.scheduler import GroupOutput
 from splitserve.protocol.session import (
+    LOGPROB_PAGE_SIZE,
     Accepted,
     DeleteSession,
     FinishReason,
@@ -293,27 +294,41 @@ class SessionTable:
     def _queue_snapshot(self, channel: Channel, session: Session, *, subscribe: bool) -> None:
         def send_snapshot() -> None:
             session.snapshot_count -= 1
-            if (command := self.channels.requests.get(channel)) is None:
-                return
-            sequence, finish_reason = session.sequence, session.finish_reason
-            tag, start = sequence.tag, sequence.prompt_length
-            position = self._positions[tag]
-            token_ids = sequence.tokens[start : start + position].tolist()
-            reasons = finish_reason, None if finish_reason else self._find_pause_reason(session)
-            if isinstance(command, GetSession) and command.known_tag == tag:
-                logprobs = bytes(session.copy_logprobs(command.known_position, position)) or None
-                update = SessionUpdate(channel.number, position, token_ids, *reasons, logprobs)
-                self.channels.send_update(channel, update)
-            else:
-                fields = sequence.request, token_ids, session.cached_token_count
-                snapshot = SessionSnapshot(channel.number, *fields, *reasons, tag)
-                snapshot.logprobs = session.copy_logprobs(0, position)
-                self.channels.send_reply(channel, snapshot)
-            if subscribe and not finish_reason:
-                self.channels.add_subscriber(channel, tag)
+            if command := self.channels.requests.get(channel):
+                self._send_page(channel, command, session, subscribe=subscribe)
 
         session.snapshot_count += 1
         self._commits.run_after_commit(send_snapshot)
+
+    def _send_page(
+        self, channel: Channel, command: SessionCommand, session: Session, *, subscribe: bool
+    ) -> None:
+        """Reply with the committed state, up to `LOGPROB_PAGE_SIZE` beyond the gateway's copy."""
+        sequence = session.sequence
+        tag, start = sequence.tag, sequence.prompt_length
+        is_known, known_position = False, 0
+        if isinstance(command, GetSession) and command.known_tag == tag:
+            is_known, known_position = True, command.known_position
+        position, logprobs = self._positions[tag], bytearray()
+        if subscribe and sequence.logprob_bytes:
+            position = min(position, known_position + LOGPROB_PAGE_SIZE // sequence.logprob_bytes)
+            logprobs = session.copy_logprobs(known_position, position)
+        if is_partial := position < self._positions[tag]:
+            session.attached_at = self._clock.now  # It stays loaded for the next page.
+        token_ids = sequence.tokens[start : start + position].tolist()
+        finish_reason = None if is_partial else session.finish_reason
+        reasons = finish_reason, None if finish_reason else self._find_pause_reason(session)
+        if is_known:
+            update = SessionUpdate(
+                channel.number, position, token_ids, *reasons, bytes(logprobs) or None, is_partial
+            )
+            self.channels.send_update(channel, update)
+        else:
+            fields = sequence.request, token_ids, session.cached_token_count
+            snapshot = SessionSnapshot(channel.number, *fields, *reasons, tag, logprobs, is_partial)
+            self.channels.send_reply(channel, snapshot)
+        if subscribe and not finish_reason and not is_partial:
+            self.channels.add_subscriber(channel, tag)
 
     def _deliver_tokens(self, entry: TokensAppended) -> None:
         self._positions.update(zip(entry.tags, entry.positions, strict=True))

@@ -58,7 +58,7 @@ class Subscription(Exchange):
         changed = asyncio.Event()
         self.on_change = changed.set
         deadline = time.monotonic() + SNAPSHOT_TIMEOUT_S
-        while self._snapshot is None:
+        while self._snapshot is None or self._snapshot.is_partial:
             if self.error is not None:
                 raise self.error
             # A coordinator holds a resumed subscription until the log has a quorum again. This
@@ -124,7 +124,9 @@ class Subscription(Exchange):
 
     def _handle_first_snapshot(self, snapshot: SessionSnapshot) -> None:
         self._snapshot = snapshot
-        if snapshot.finish_reason is not None:
+        if snapshot.is_partial:
+            self._pool.send_exchange(self)
+        elif snapshot.finish_reason is not None:
             self._stop_updates(unsubscribe=False)
         elif self.metrics is not None and self._request is not None and not snapshot.token_ids:
             self.metrics.record_start(snapshot.request)
@@ -159,8 +161,10 @@ class Subscription(Exchange):
                 snapshot.logprobs.extend(reply.logprobs[-new_size:])
             if self.metrics is not None:
                 self.metrics.record_tokens(len(new_ids))
-        snapshot.pause_reason = reply.pause_reason
-        if reply.finish_reason is not None:
+        snapshot.pause_reason, snapshot.is_partial = reply.pause_reason, reply.is_partial
+        if reply.is_partial:
+            self._pool.send_exchange(self)
+        elif reply.finish_reason is not None:
             snapshot.finish_reason = reply.finish_reason
             self._stop_updates(unsubscribe=False)
 
