@@ -10,7 +10,7 @@ from splitserve.errors import check_format_version
 from splitserve.placement.planner import Placement, list_slots
 from splitserve.placement.topology import Slot
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 WorkerMode = Literal["active", "draining", "removing", "removed"]
 GroupMode = Literal["active", "draining", "removed"]
@@ -30,6 +30,7 @@ class ClusterRecord(msgspec.Struct):
     workers: list[WorkerRecord]  # A worker's id is its index.
     eviction_count: int = 0
     group_modes: list[GroupMode] = []  # The topology has only the initial number of groups.
+    min_generations: dict[int, int] = {}  # By group: KV of an older generation is invalid.
 
     def __post_init__(self) -> None:
         if not self.group_modes:
@@ -67,5 +68,6 @@ def encode_cluster_record(record: ClusterRecord) -> bytes:
 
 
 def decode_cluster_record(data: bytes) -> ClusterRecord:
-    check_format_version("the stored cluster state", data[0], FORMAT_VERSION)
+    if data[0] != 1:  # Version 2 only adds fields, whose defaults mean "unknown".
+        check_format_version("the stored cluster state", data[0], FORMAT_VERSION)
     return msgspec.msgpack.decode(data[1:], type=ClusterRecord)
