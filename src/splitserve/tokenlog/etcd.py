@@ -65,6 +65,7 @@ class EtcdClient:
         self._urls = [format_url(endpoint, credentials) for endpoint in endpoints]
         self._credentials = credentials
         self._preferred_url = self._urls[0]
+        self._confirming_urls: set[str] = set()
         self._raft_term = 0
         self._member_names: dict[str, str] = {}
         self._status_poll: asyncio.Task[list[StatusResponse]] | None = None
@@ -124,6 +125,57 @@ class EtcdClient:
             for attempt in attempts:
                 attempt.cancel()
         details = "; ".join(f"{url}: {error}" for url, error in errors.items())
+        raise EtcdError(f"etcd request {path} failed ({details})")
+
+    async def send_confirmed_read(
+        self,
+        path: str,
+        request: Request,
+        response_type: type[ResponseT],
+        is_confirmed: Callable[[ResponseT, ResponseT], bool],
+        hedge_delay_s: float = HEDGE_DELAY_S,
+    ) -> ResponseT:
+        """Return a response for which `is_confirmed(response, another member's response)` holds.
+
+        Two members are asked, and one more after each failure, mismatch or `hedge_delay_s`. With
+        fewer than three endpoints, a mismatch could not be resolved, so one response suffices.
+        """
+        if len(self._urls) < 3:
+            return await self.send_request(
+                path, request, response_type, hedge_delay_s=hedge_delay_s
+            )
+        body = msgspec.json.encode(request)
+        unused_urls = sorted(self._urls, key=self._confirming_urls.__contains__)
+        attempts: dict[asyncio.Task[ResponseT | EtcdError], str] = {}
+        responses: dict[str, ResponseT] = {}
+        problems = dict.fromkeys(self._urls, "timed out")
+        member_count, deadline = 2, time.monotonic() + REQUEST_TIMEOUT_S
+        try:
+            while (unused_urls or attempts) and time.monotonic() < deadline:
+                while unused_urls and len(attempts) + len(responses) < member_count:
+                    post = self._post_json(url := unused_urls.pop(), path, body, response_type)
+                    attempts[asyncio.create_task(post)] = url
+                completed, _ = await asyncio.wait(
+                    attempts, timeout=hedge_delay_s, return_when=asyncio.FIRST_COMPLETED
+                )
+                for attempt in completed:
+                    url, result = attempts.pop(attempt), attempt.result()
+                    if isinstance(result, ResponseTooLargeError):
+                        raise result
+                    if isinstance(result, EtcdError):
+                        problems[url] = str(result)
+                    else:
+                        responses[url], problems[url] = result, "no other member confirms its data"
+                for url, other_url in itertools.permutations(responses, 2):
+                    if is_confirmed(responses[url], responses[other_url]):
+                        self._confirming_urls = {url, other_url}
+                        return responses[url]
+                if not completed or len(responses) == member_count:
+                    member_count += 1
+        finally:
+            for attempt in attempts:
+                attempt.cancel()
+        details = "; ".join(f"{url}: {problem}" for url, problem in problems.items())
         raise EtcdError(f"etcd request {path} failed ({details})")
 
     async def retry_operation(self, operation: Callable[[], Awaitable[ResultT]]) -> ResultT:

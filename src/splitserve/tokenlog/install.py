@@ -1,13 +1,16 @@
 """Finds the etcd executable, and installs it if the machine has none."""
 
 import asyncio
-import fcntl
 import logging
 import os
+import re
 import shutil
 import subprocess
 import sys
 from pathlib import Path
+from typing import NamedTuple
+
+import filelock
 
 from splitserve.errors import UserError
 from splitserve.user_cache import get_cache_directory
@@ -15,6 +18,43 @@ from splitserve.user_cache import get_cache_directory
 logger = logging.getLogger(__name__)
 
 ETCD_VERSION = "3.4.16"
+
+
+class EtcdVersion(NamedTuple):
+    major: int
+    minor: int
+    patch: int
+
+    def __str__(self) -> str:
+        return ".".join(map(str, self))
+
+
+def parse_version(text: str) -> EtcdVersion | None:
+    match = re.search(r"(\d+)\.(\d+)\.(\d+)", text)
+    return EtcdVersion(*map(int, match.groups())) if match else None
+
+
+def check_version(version: EtcdVersion, source: object) -> None:
+    """3.5.0 to 3.5.6 can crash when a read is cancelled, as hedged reads are."""
+    if version < (3, 4, 16) or (3, 5, 0) <= version <= (3, 5, 6):
+        raise UserError(
+            f"{source} is etcd {version}, but the token log needs 3.4.16 or later, "
+            "except 3.5.0 to 3.5.6"
+        )
+
+
+def read_supported_version(executable: Path) -> EtcdVersion:
+    """Return the version of `executable`, or raise `UserError` if the log cannot use it."""
+    try:
+        # etcd rejects some inherited ETCD_* variables, such as an ETCD_VERSION that is no boolean.
+        output = subprocess.check_output([executable, "--version"], env={}, text=True)
+    except (OSError, subprocess.CalledProcessError) as error:
+        raise UserError(f"cannot run `{executable} --version`: {error}") from error
+    version = parse_version(output)
+    if version is None:
+        raise UserError(f"`{executable} --version` printed no version: {output[:100]!r}")
+    check_version(version, executable)
+    return version
 
 
 def find_etcd() -> Path:
@@ -25,8 +65,7 @@ def find_etcd() -> Path:
     completion_marker = prefix / ".complete"
     if not completion_marker.exists():
         prefix.parent.mkdir(parents=True, exist_ok=True)
-        with (prefix.parent / "etcd.lock").open("w") as lock_file:
-            fcntl.flock(lock_file, fcntl.LOCK_EX)
+        with filelock.FileLock(prefix.parent / "etcd.lock"):
             if not completion_marker.exists():
                 _run_installer(prefix)
                 completion_marker.touch()

@@ -1,6 +1,7 @@
 """Reads the log as of one committed revision.
 
-Any member that has applied the revision can answer, and none can answer with stale data.
+Any member that has applied the revision can answer, and none can answer with stale data. Two must
+agree, because a checksum cannot reveal that a damaged member omits a key or returns an old value.
 """
 
 import contextlib
@@ -28,6 +29,7 @@ from splitserve.tokenlog.records import (
     DamagedRecordError,
     HeaderRecord,
     IndexRecord,
+    Record,
     Segment,
     decode_record,
 )
@@ -52,6 +54,22 @@ def skip_damaged_session() -> Iterator[None]:
         logger.error("%s; sessions that need it are reported as not found", error)
 
 
+async def read_current_key(
+    client: EtcdClient, key: bytes, min_revision: int = 0
+) -> KeyValue | None:
+    """Retry until two members that have applied `min_revision` agree on the value of `key`."""
+
+    def is_confirmed(response: TransactionResponse, other: TransactionResponse) -> bool:
+        # A member that was paused can answer even a linearizable read from an older revision.
+        return response.header.revision >= min_revision and _is_confirmed(response, other)
+
+    request = {"success": [{"request_range": select_key(key)}]}
+    response = await client.retry_operation(
+        lambda: client.send_confirmed_read("kv/txn", request, TransactionResponse, is_confirmed)
+    )
+    return next(iter(response.get_ranges()[0]), None)
+
+
 class SnapshotReader:
     def __init__(
         self, client: EtcdClient, keys: KeySpace, revision: int, chunks: dict[bytes, bytes]
@@ -60,7 +78,7 @@ class SnapshotReader:
         self._chunks = chunks
         self._client = client
         self._keys = keys
-        self._options = {"revision": revision, "serializable": True}
+        self._revision = revision
 
     async def read_ranges(self, selections: Iterable[Request]) -> list[list[KeyValue]]:
         results = []
@@ -127,23 +145,45 @@ class SnapshotReader:
         """Add each intact chunk to the cache."""
         missing_keys = [key for key in keys if key not in self._chunks]
         for group in split_sequence(missing_keys, MAX_OPERATION_COUNT):
-            results = await self.read_ranges(map(select_key, group))
+            # Chunks are most of the bytes, and immutable, so one member's intact copy suffices.
+            results = await self._read_group(list(map(select_key, group)), confirm=False)
+            damaged_keys = []
             for key, items in zip(group, results, strict=True):
+                try:
+                    self._cache_chunk(key, items)
+                except DamagedRecordError:
+                    damaged_keys.append(key)
+            results = await self.read_ranges(map(select_key, damaged_keys))
+            for key, items in zip(damaged_keys, results, strict=True):
                 with skip_damaged_session():
-                    record = decode_record(key, _get_first_value(key, items), ChunkRecord)
-                    self._chunks[key] = unpack_chunk(record)
+                    self._cache_chunk(key, items)
 
-    async def _read_group(self, selections: Sequence[Request]) -> list[list[KeyValue]]:
-        """Use one request, and bisect it if its response is too large."""
-        request = {"success": [{"request_range": item | self._options} for item in selections]}
-        try:
-            response = await self._client.send_request(
-                "kv/txn", request, TransactionResponse, hedge_delay_s=READ_HEDGE_DELAY_S
+    def _cache_chunk(self, key: bytes, items: list[KeyValue]) -> None:
+        record = decode_record(key, _get_first_value(key, items), ChunkRecord)
+        self._chunks[key] = unpack_chunk(record)
+
+    async def _send_read(self, selections: Sequence[Request], confirm: bool) -> TransactionResponse:
+        # A linearizable read makes a follower wait for the revision, instead of refusing it.
+        options = {"revision": self._revision, "serializable": not confirm}
+        request = {"success": [{"request_range": item | options} for item in selections]}
+        if confirm:
+            return await self._client.send_confirmed_read(
+                "kv/txn", request, TransactionResponse, _is_confirmed, READ_HEDGE_DELAY_S
             )
+        return await self._client.send_request(
+            "kv/txn", request, TransactionResponse, hedge_delay_s=READ_HEDGE_DELAY_S
+        )
+
+    async def _read_group(
+        self, selections: Sequence[Request], confirm: bool = True
+    ) -> list[list[KeyValue]]:
+        """Use one request, and bisect it if its response is too large."""
+        try:
+            response = await self._send_read(selections, confirm)
         except ResponseTooLargeError:
             if middle := len(selections) // 2:
-                first_half = await self._read_group(selections[:middle])
-                return first_half + await self._read_group(selections[middle:])
+                first_half = await self._read_group(selections[:middle], confirm)
+                return first_half + await self._read_group(selections[middle:], confirm)
             (selection,) = selections
             if "range_end" not in selection or selection.get("keys_only"):
                 raise
@@ -171,6 +211,23 @@ def assemble_session(header: HeaderRecord, prompt: bytes, output: Segment) -> St
         output.finish_reason,
         output.logprobs,
     )
+
+
+def _is_confirmed(response: TransactionResponse, other: TransactionResponse) -> bool:
+    """At most one member is damaged, so proof of damage in `other` also confirms `response`."""
+    return response.get_ranges() == other.get_ranges() or (
+        _has_damaged_record(other) and not _has_damaged_record(response)
+    )
+
+
+def _has_damaged_record(response: TransactionResponse) -> bool:
+    try:
+        for item in itertools.chain(*response.get_ranges()):
+            if item.value:  # Empty with `keys_only`.
+                decode_record(item.key, item.value, Record)
+    except DamagedRecordError:
+        return True
+    return False
 
 
 def _get_first_value(expected_key: bytes, items: list[KeyValue]) -> bytes:
