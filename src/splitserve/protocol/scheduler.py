@@ -29,6 +29,8 @@ class StartGroup(Message):
     placement: Placement
     settings: Settings
     vocab_size: int
+    model_fingerprint: str
+    min_valid_generation: int = 0  # The highest of the group's `WorkerDefect`s, in any term.
 
 
 class RenewLease(Message):
@@ -113,11 +115,15 @@ class GroupOutput(Message):
 
 
 class WorkerDefect(Message):
-    """The group has fenced this incarnation, because it computes wrongly."""
+    """The group has fenced this incarnation, because it computes wrongly.
+
+    A coordinator that learns of a defect first sends this as a command, and the group returns it.
+    """
 
     worker_id: int
     incarnation: int
     defect: str
+    min_valid_generation: int = 0  # The group's older KV may be wrong, and must never be adopted.
 
 
 class Health(IntEnum):

@@ -102,7 +102,12 @@ class GroupTable(dict[int, GroupHandle]):
                 self[index] = GroupHandle(index, record, self._clock, self._outbox)
                 self._effects.start_group(
                     messages.StartGroup(
-                        index, epoch, record.placement, self._settings, self._vocab_size
+                        index,
+                        epoch,
+                        record.placement,
+                        self._settings,
+                        self._vocab_size,
+                        record.model_fingerprint,
                     )
                 )
 
