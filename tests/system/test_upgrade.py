@@ -1,0 +1,64 @@
+"""A cluster directory that an earlier release wrote resumes with all of its sessions."""
+
+import fcntl
+import json
+import shutil
+import tarfile
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from splitserve.rpc.tls import create_credentials
+from tests.formats.contents import SAMPLE_DIRECTORY
+from tests.system.streams import assert_reference_tokens
+
+
+@pytest.fixture(params=["0.1.0"])
+def stored_sessions(request, tmp_path):
+    """Extract a sample of `write_cluster_sample` into the directory of `create_cluster`."""
+    directory = tmp_path / "cluster"
+    # etcd's data fixes the sample's ports, so concurrent test runs must not overlap.
+    with Path(tempfile.gettempdir(), "splitserve-cluster-sample.lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        with tarfile.open(SAMPLE_DIRECTORY / f"cluster-{request.param}.tar.xz") as archive:
+            archive.extractall(tmp_path, filter="data")
+        create_credentials(directory / "credentials")
+        yield json.loads((directory / "sessions.json").read_text())
+    shutil.rmtree(directory / "nodes")  # etcd preallocates 128 MB per node.
+
+
+def read_session(cluster, session):
+    """Return all token ids of `session`, from position 0."""
+    with cluster.open_response("GET", f"/v1/sessions/{session['id']}/stream?after=0") as response:
+        assert response.status == 200
+        lines = [line for line in response if line.startswith(b"data:")]
+    *chunks, end = (line.removeprefix(b"data:").strip() for line in lines)
+    assert end == b"[DONE]"
+    choices = (json.loads(chunk)["choices"][0] for chunk in chunks)
+    return [token_id for choice in choices for token_id in choice.get("token_ids") or []]
+
+
+def test_directory_of_an_earlier_release_resumes(stored_sessions, create_cluster):
+    cluster = create_cluster()
+    for session in stored_sessions:
+        status_code, state = cluster.send_request("GET", f"/v1/sessions/{session['id']}")
+        assert status_code == 200, state
+        assert state["position"] >= len(session["token_ids"])
+        if session["status"] == "unfinished":
+            expected_length = session["body"]["max_tokens"]
+            assert state["status"] in ("running", "paused")
+            assert state["position"] < expected_length
+        else:
+            expected_length = state["position"]
+            assert state["status"] == session["status"]
+
+        token_ids = read_session(cluster, session)
+        assert len(token_ids) == expected_length
+        assert token_ids[: len(session["token_ids"])] == session["token_ids"]
+        assert_reference_tokens(cluster.model, session["body"], token_ids)
+
+    body = stored_sessions[0]["body"] | {"seed": 100}  # A new session on a checkpointed prefix.
+    token_ids = cluster.complete_request(body)["choices"][0]["token_ids"]
+    assert_reference_tokens(cluster.model, body, token_ids)
+    cluster.wait_for_state("healthy")
