@@ -53,8 +53,8 @@ def test_malformed_body_with_a_valid_checksum_raises_no_other_error(record, offs
 
 
 def test_unknown_format_version_is_named():
-    with pytest.raises(DamagedRecordError, match="format version 2"):
-        decode_record(KEY, b"\2" + encode_record(KEY, Segment(1))[1:], Segment)
+    with pytest.raises(DamagedRecordError, match="format version 3"):
+        decode_record(KEY, b"\3" + encode_record(KEY, Segment(1))[1:], Segment)
 
 
 @seeded

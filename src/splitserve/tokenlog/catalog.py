@@ -1,14 +1,36 @@
-"""The leader's in-memory index of stored sessions: their expiry times and chunk references."""
+"""The leader's in-memory index of stored sessions: expiry times, chunk references and sizes."""
 
 import heapq
 from collections import Counter
 from collections.abc import Callable
 
-from splitserve.tokenlog.keys import BUCKET_COUNT
-from splitserve.tokenlog.records import IndexRecord
+import msgspec
+
+from splitserve.protocol.session import SessionRequest
+from splitserve.tokenlog.chunks import TOKEN_SIZE
+from splitserve.tokenlog.keys import BUCKET_COUNT, hash_session_id
+from splitserve.tokenlog.records import IndexRecord, Segment
+from splitserve.tokenlog.space import SpaceLedger
 
 EXPIRY_RECHECK_INTERVAL_S = 2.0
 MAX_EXPIRY_CHECK_COUNT = 256  # Per call, to bound the time on the event loop.
+
+
+def build_index(
+    request: SessionRequest, tag: int = 0, chunk_digests: bytes = b"", log_time: float = 0.0
+) -> IndexRecord:
+    """Return the index record of a new session. `request` alone determines its sizes."""
+    return IndexRecord(
+        tag,
+        hash_session_id(request.session_id),
+        chunk_digests,
+        log_time,
+        request.tenant,
+        header_size=len(msgspec.msgpack.encode(msgspec.structs.replace(request, prompt=b""))),
+        prompt_length=len(request.prompt) // TOKEN_SIZE,
+        logprob_size=request.sampling.logprob_bytes,
+        remaining_token_count=request.max_tokens,
+    )
 
 
 class Catalog:
@@ -17,10 +39,13 @@ class Catalog:
     def __init__(self, retention_s: float) -> None:
         self.is_complete = False
         self.sessions: dict[int, IndexRecord] = {}
+        self.space = SpaceLedger()
         self._retention_s = retention_s
         self._expiry_heap: list[tuple[float, int]] = []
         # One counter per first digest byte, because resizing a single one would block the loop.
         self._reference_counts = [Counter[bytes]() for _ in range(BUCKET_COUNT)]
+        # The references of version 1 records, which have neither a tenant nor sizes.
+        self._unaccounted_counts = Counter[bytes]()
         self._unreferenced_digests: set[bytes] = set()
         # A read that started before a session was removed must not add it again.
         self._absent_tags: set[int] = set()
@@ -45,20 +70,37 @@ class Catalog:
     def add_session(self, record: IndexRecord) -> None:
         self.sessions[record.tag] = record
         heapq.heappush(self._expiry_heap, (record.write_time + self._retention_s, record.tag))
-        for digest in record.split_digests():
-            self._reference_counts[digest[0]][digest] += 1
+        self.space.add_session(record)
+        for chunk_index, digest in enumerate(record.split_digests()):
+            counts = self._reference_counts[digest[0]]
+            if record.tenant is None:
+                self._unaccounted_counts[digest] += 1
+            elif counts[digest] == self._unaccounted_counts[digest]:
+                self.space.add_chunk(record, chunk_index)
+            counts[digest] += 1
             self._unreferenced_digests.discard(digest)
 
     def remove_session(self, tag: int) -> IndexRecord:
         record = self.sessions.pop(tag)
         self.record_lookup(tag, None)
-        for digest in record.split_digests():
+        self.space.remove_session(record)
+        for chunk_index, digest in enumerate(record.split_digests()):
             counts = self._reference_counts[digest[0]]
             counts[digest] -= 1
+            if record.tenant is None:
+                self._unaccounted_counts[digest] -= 1
+            elif counts[digest] == self._unaccounted_counts[digest]:
+                self.space.remove_chunk(record, chunk_index)
             if counts[digest] == 0:
-                del counts[digest]
+                del counts[digest], self._unaccounted_counts[digest]
                 self._unreferenced_digests.add(digest)
         return record
+
+    def record_checkpoint(self, segment: Segment, log_time: float) -> None:
+        record = self.sessions[segment.tag]
+        self.space.remove_session(record)
+        record.record_checkpoint(segment, log_time)
+        self.space.add_session(record)
 
     def is_referenced(self, digest: bytes) -> bool:
         return digest in self._reference_counts[digest[0]]

@@ -7,17 +7,19 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
+import msgspec
+
 from splitserve.tokenlog.etcd import EtcdClient
 from splitserve.tokenlog.etcd_messages import RangeResponse, Request, select_key
 from splitserve.tokenlog.keys import KeySpace
-from splitserve.tokenlog.records import LeaderRecord, StateRecord, decode_record
+from splitserve.tokenlog.records import LeaderRecord, Record, StateRecord, decode_record
 from splitserve.tokenlog.transaction import FencedTransaction, LeadershipLostError
 
 TAKEOVER_TIMEOUT_S = 0.7
 POLL_INTERVAL_S = 0.025
-# A longer interval between two polls means that etcd or this process stalled. The leader may have
-# been unable to write meanwhile, so the excess does not count towards the timeout.
-MAX_COUNTED_INTERVAL_S = 0.15
+# A poll that is late by more than this means that etcd or this process stalled. The leader may
+# have been unable to write meanwhile, so the excess does not count towards the timeout.
+MAX_COUNTED_DELAY_S = 0.125
 
 
 @dataclass(frozen=True)
@@ -39,37 +41,75 @@ class Leadership:
         return self.record.cluster_id
 
 
+@dataclass(frozen=True)
+class ObservedLeader:
+    record: LeaderRecord
+    value: bytes  # As stored, which may be in an earlier format version.
+    unchanged_s: float  # A lower bound of the time since it was written.
+
+
 async def win_election(
     client: EtcdClient,
     cluster_name: str,
     node_name: str,
     should_preempt: Callable[[], bool] = lambda: False,
+    *,
+    min_epoch: int = 1,
 ) -> Leadership:
     """Become the leader of `cluster_name`, once its leader is silent or `should_preempt` holds."""
+
+    def can_replace(leader: ObservedLeader) -> bool:
+        is_silent = leader.unchanged_s >= TAKEOVER_TIMEOUT_S
+        return is_silent or leader.record.is_collector or should_preempt()
+
     keys = KeySpace(cluster_name)
     while True:
-        previous = await _wait_for_leader_timeout(client, keys, should_preempt)
-        record = LeaderRecord(
-            cluster_id=previous.cluster_id if previous else secrets.token_hex(8),
-            node_name=node_name,
-            nonce=secrets.randbits(63),
-            epoch=previous.epoch + 1 if previous else 1,
-            sequence=previous.sequence + 1 if previous else 0,
-        )
+        previous = await watch_leader(client, keys, can_replace, POLL_INTERVAL_S)
         with contextlib.suppress(LeadershipLostError):
-            revision = await FencedTransaction(keys.leader, previous, record).commit(client)
-            state = await _read_state(client, keys, revision)
-            return Leadership(keys, record, revision, state, previous.nonce if previous else None)
+            return await replace_leader(client, keys, previous, node_name, min_epoch=min_epoch)
 
 
-async def _wait_for_leader_timeout(
-    client: EtcdClient, keys: KeySpace, should_preempt: Callable[[], bool]
-) -> LeaderRecord | None:
-    """Return the leader record once it has stopped changing, or None at once for a new log."""
+async def replace_leader(
+    client: EtcdClient,
+    keys: KeySpace,
+    previous: ObservedLeader | None,
+    node_name: str,
+    *,
+    min_epoch: int = 1,
+    is_collector: bool = False,
+) -> Leadership:
+    """Start a term, or raise `LeadershipLostError` if the leader is no longer `previous`."""
+    nonce = secrets.randbits(63)
+    if previous:
+        record = msgspec.structs.replace(
+            previous.record,
+            node_name=node_name,
+            nonce=nonce,
+            epoch=max(previous.record.epoch + 1, min_epoch),
+            sequence=previous.record.sequence + 1,
+            log_time=previous.record.log_time + previous.unchanged_s,
+            is_collector=is_collector,
+        )
+    else:
+        record = LeaderRecord(secrets.token_hex(8), node_name, nonce, min_epoch, sequence=0)
+    transaction = FencedTransaction(keys.leader, previous.value if previous else None, record)
+    transaction.put_record(keys.registration, Record())
+    revision = await transaction.commit(client)
+    state = await _read_state(client, keys, revision)
+    return Leadership(keys, record, revision, state, previous.record.nonce if previous else None)
+
+
+async def watch_leader(
+    client: EtcdClient,
+    keys: KeySpace,
+    can_replace: Callable[[ObservedLeader], bool],
+    poll_interval_s: float,
+) -> ObservedLeader | None:
+    """Return the leader once `can_replace` holds for it, or None at once for a new log."""
     last_observation = None
     last_poll_time = unchanged_s = 0.0
     while True:
-        response = await _read_range(client, select_key(keys.leader))
+        response = await read_range(client, select_key(keys.leader))
         if not response.kvs:
             return None
         # On every poll, so that a standby of another format version fails before it is needed.
@@ -78,21 +118,19 @@ async def _wait_for_leader_timeout(
         # A new Raft term means that etcd had no leader for a while, so it restarts the timeout.
         observation = (response.kvs[0].mod_revision, response.header.raft_term)
         if observation == last_observation:
-            unchanged_s += min(now - last_poll_time, MAX_COUNTED_INTERVAL_S)
+            unchanged_s += min(now - last_poll_time, poll_interval_s + MAX_COUNTED_DELAY_S)
         else:
             unchanged_s = 0.0
-        if unchanged_s >= TAKEOVER_TIMEOUT_S or should_preempt():
-            return record
+        if can_replace(leader := ObservedLeader(record, response.kvs[0].value, unchanged_s)):
+            return leader
         last_observation, last_poll_time = observation, now
-        await asyncio.sleep(POLL_INTERVAL_S)
+        await asyncio.sleep(poll_interval_s)
 
 
 async def _read_state(client: EtcdClient, keys: KeySpace, revision: int) -> bytes | None:
     """Return the cluster state as of the election at `revision`."""
     # A member that was paused can answer even a linearizable read from an older revision.
-    while (
-        response := await _read_range(client, select_key(keys.state))
-    ).header.revision < revision:
+    while (response := await read_range(client, select_key(keys.state))).header.revision < revision:
         await asyncio.sleep(POLL_INTERVAL_S)
     if not response.kvs:
         return None
@@ -101,7 +139,7 @@ async def _read_state(client: EtcdClient, keys: KeySpace, revision: int) -> byte
     return decode_record(keys.state, response.kvs[0].value, StateRecord).cluster_state
 
 
-async def _read_range(client: EtcdClient, request: Request) -> RangeResponse:
+async def read_range(client: EtcdClient, request: Request) -> RangeResponse:
     return await client.retry_operation(
         lambda: client.send_request("kv/range", request, RangeResponse)
     )

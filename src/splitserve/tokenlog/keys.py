@@ -11,6 +11,9 @@ from splitserve.errors import UserError
 # visits every key of a range even if the request has a limit.
 BUCKET_COUNT = 256
 DIGEST_SIZE = 16
+ROOT_PREFIX = b"/splitserve/"
+REGISTRY_PREFIX = b"/splitserve-clusters/"  # Lists the cluster names without a scan of their keys.
+CLUSTER_NAME_PATTERN = re.compile(r"[\w.-]{1,64}", re.ASCII)
 
 
 def get_bucket(tag: int) -> int:
@@ -28,14 +31,17 @@ def parse_key_suffix(key: bytes) -> bytes:
 
 class KeySpace:
     def __init__(self, cluster_name: str) -> None:
-        if not re.fullmatch(r"[\w.-]{1,64}", cluster_name, re.ASCII):
+        if not CLUSTER_NAME_PATTERN.fullmatch(cluster_name):
             raise UserError(
                 f"cluster name {cluster_name!r} must be 1 to 64 letters, digits, '.', '-' or '_'"
             )
-        self.root = f"/splitserve/{cluster_name}/".encode()
+        self.root = ROOT_PREFIX + cluster_name.encode() + b"/"
+        self.registration = REGISTRY_PREFIX + cluster_name.encode()
         self.leader = self.root + b"leader"
         self.state = self.root + b"state"
         self.batch_prefix = self.root + b"batch/"
+        self.index_prefix = self.root + b"index/"
+        self.chunk_prefix = self.root + b"chunk/"
 
     def get_batch_key(self, sequence: int) -> bytes:
         return self.batch_prefix + b"%016x" % sequence
@@ -47,7 +53,7 @@ class KeySpace:
         return self.get_id_prefix(id_digest) + b"%016x" % tag
 
     def get_index_prefix(self, bucket: int) -> bytes:
-        return self.root + b"index/%02x/" % bucket
+        return self.index_prefix + b"%02x/" % bucket
 
     def get_index_key(self, tag: int) -> bytes:
         return self.get_index_prefix(get_bucket(tag)) + b"%016x" % tag
@@ -64,7 +70,7 @@ class KeySpace:
         return self.get_session_prefix(tag) + b"tokens/" + suffix
 
     def get_chunk_key(self, digest: bytes) -> bytes:
-        return self.root + b"chunk/" + digest.hex().encode()
+        return self.chunk_prefix + digest.hex().encode()
 
     def get_chunk_prefix(self, bucket: int) -> bytes:
         return self.get_chunk_key(bytes([bucket]))

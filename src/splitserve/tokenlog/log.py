@@ -10,7 +10,8 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import NoReturn, Protocol, TypeVar
 
 from splitserve.errors import get_first_error
-from splitserve.tokenlog.catalog import Catalog
+from splitserve.protocol.session import SessionRequest
+from splitserve.tokenlog.catalog import Catalog, build_index
 from splitserve.tokenlog.election import Leadership
 from splitserve.tokenlog.entries import EpochAdvanced, LogEntry, StoredSession, TokensAppended
 from splitserve.tokenlog.etcd import EtcdClient
@@ -19,6 +20,7 @@ from splitserve.tokenlog.keys import BUCKET_COUNT, hash_session_id, parse_key_su
 from splitserve.tokenlog.prefetch import PrefetchCache
 from splitserve.tokenlog.reader import SnapshotReader, skip_damaged_session, split_sequence
 from splitserve.tokenlog.records import BatchRecord, IndexRecord, decode_record
+from splitserve.tokenlog.space import StoreUsage
 from splitserve.tokenlog.transaction import LeadershipLostError
 from splitserve.tokenlog.writer import MAX_ENTRY_COUNT, Batch, LogWriter
 
@@ -32,6 +34,10 @@ MIN_COMMIT_INTERVAL_S = 0.01
 MAX_COMMIT_INTERVAL_S = 0.025
 COMMIT_INTERVAL_PER_TOKEN_S = 15e-6
 HEARTBEAT_INTERVAL_S = 0.1
+COLLECTOR_HEARTBEAT_INTERVAL_S = 0.5  # Long enough for a distant coordinator's compare-and-swap.
+# A longer interval between two transactions is an outage, in which no client could resume, or a
+# jump of the monotonic clock. The excess does not age the sessions.
+MAX_LOG_TIME_STEP_S = 1.0
 # After a slower commit, the next request is sent first, and the listener works while etcd does.
 OVERLAP_THRESHOLD_S = 0.02
 REQUEST_SEND_TIME_S = 0.002
@@ -79,6 +85,13 @@ class TokenLog:
         self._client = client
         self._keys = leadership.keys
         self._listener = listener
+        self._retention_s = retention_s
+        self._heartbeat_interval_s = (
+            COLLECTOR_HEARTBEAT_INTERVAL_S
+            if leadership.record.is_collector
+            else HEARTBEAT_INTERVAL_S
+        )
+        self._batch_start_time = time.monotonic()
         self._catalog = Catalog(retention_s)
         self._writer = LogWriter(self._keys, leadership.record, self._catalog)
         self._revision = leadership.revision  # Of the last commit. It matches the writer's tail.
@@ -94,6 +107,14 @@ class TokenLog:
         self._needs_lookup = asyncio.Event()
         self._is_recovered = asyncio.Event()
         self._read_semaphore = asyncio.Semaphore(MAX_CONCURRENT_READS)
+
+    def reserve_space(self, request: SessionRequest, usage: StoreUsage) -> str | None:
+        """Reserve space for a new session and its longest answer, or return why there is none."""
+        return self._catalog.space.reserve_space(build_index(request), usage, time.monotonic())
+
+    def get_space_utilization(self, usage: StoreUsage) -> float:
+        """Return the used and reserved fraction of the space for sessions. At 1, none can open."""
+        return self._catalog.space.get_used_bytes(usage) / usage.capacity_bytes
 
     def append_entries(self, entries: Sequence[LogEntry]) -> None:
         """Queue `entries` to be committed in order. A `ValueError` queues none of them."""
@@ -156,10 +177,13 @@ class TokenLog:
         revision.
         """
         start_time = time.monotonic()
+        elapsed_s, self._batch_start_time = start_time - self._batch_start_time, start_time
         batch = self._writer.create_batch()
+        batch.leader.log_time += min(max(elapsed_s, 0.0), MAX_LOG_TIME_STEP_S)
+        batch.leader.retention_s = self._retention_s
         self._has_work.clear()
         if self._is_recovered.is_set():
-            self._writer.fill_batch(batch, time.time(), self._is_loaded)
+            self._writer.fill_batch(batch, batch.leader.log_time, self._is_loaded)
         if batch.needs_lookup:
             self._needs_lookup.set()
         self._expiring_tags = batch.expired_tags
@@ -183,7 +207,8 @@ class TokenLog:
             await asyncio.sleep(start_time + interval_s - time.monotonic())
         if not (batch.has_backlog or batch.has_maintenance):
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(start_time + HEARTBEAT_INTERVAL_S - time.monotonic()):
+                heartbeat_time = start_time + self._heartbeat_interval_s
+                async with asyncio.timeout(heartbeat_time - time.monotonic()):
                     await self._has_work.wait()
 
     def _report_commit(self) -> None:
@@ -224,7 +249,7 @@ class TokenLog:
             for item in itertools.chain(*results):
                 records[item.key] = decode_record(item.key, item.value, BatchRecord)
 
-        records = self._prefetched.records
+        records = {key: item.record for key, item in self._prefetched.records.items()}
         items = self._scan_prefix(self._keys.batch_prefix, REPLAY_PAGE_SIZE, keys_only=True)
         keys = [item.key async for item in items]
         missing_keys = [key for key in keys if key not in records]

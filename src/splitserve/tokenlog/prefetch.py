@@ -41,15 +41,20 @@ class PrefetchedSession:
     chunk_keys: list[bytes] = field(default_factory=list)
 
 
+@dataclass(slots=True)
+class PrefetchedRecord:
+    record: BatchRecord
+    seen_at: float
+
+
 @dataclass
 class PrefetchCache:
     # It is valid only after this leader: a log that is restored from a backup reuses tags and keys.
     leader_nonce: int | None = None
     next_sequence: int = 0
     sessions: dict[int, PrefetchedSession] = field(default_factory=dict)  # By tag.
-    chunks: dict[bytes, bytes] = field(default_factory=dict)  # These three are by key.
-    records: dict[bytes, BatchRecord] = field(default_factory=dict)
-    record_times: dict[bytes, float] = field(default_factory=dict)
+    chunks: dict[bytes, bytes] = field(default_factory=dict)  # These two are by key.
+    records: dict[bytes, PrefetchedRecord] = field(default_factory=dict)
 
     def apply_tail(self, tail: dict[int, Segment]) -> list[IndexRecord]:
         """Keep only the sessions that the replayed `tail` makes current. Return their indexes."""
@@ -92,8 +97,9 @@ class PrefetchCache:
         }
         for key in set(self.chunks).difference(*(s.chunk_keys for s in self.sessions.values())):
             del self.chunks[key]
-        for key in [key for key, seen_at in self.record_times.items() if seen_at < seen_before]:
-            del self.records[key], self.record_times[key]
+        self.records = {
+            key: item for key, item in self.records.items() if item.seen_at >= seen_before
+        }
 
 
 class SessionPrefetcher:
@@ -144,8 +150,8 @@ class SessionPrefetcher:
         (items,) = await reader.read_ranges([select_prefix(keys.batch_prefix) | {"key": first_key}])
         tail, now = LogTail(), time.monotonic()
         for item in items:
-            record = cache.records[item.key] = decode_record(item.key, item.value, BatchRecord)
-            cache.record_times[item.key] = now
+            record = decode_record(item.key, item.value, BatchRecord)
+            cache.records[item.key] = PrefetchedRecord(record, now)
             tail.apply_records(record)
             for tag in record.removed_tags:
                 cache.sessions.pop(tag, None)

@@ -10,7 +10,8 @@ from splitserve.errors import UserError
 from splitserve.protocol.session import FinishReason, SessionRequest
 from splitserve.tokenlog.keys import DIGEST_SIZE
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+READABLE_VERSIONS = (1, 2)  # Version 1 lacks the fields that have defaults in two records.
 _PREFIX = struct.Struct("<BQ")
 
 
@@ -30,6 +31,11 @@ class LeaderRecord(Record):
     nonce: int  # Distinguishes candidates that have the same name.
     epoch: int
     sequence: int  # Counts the transactions of all terms.
+    # Seconds that the log has been in service. Only monotonic clocks advance it, never faster than
+    # real time, so no wall clock affects a session's age.
+    log_time: float = 0.0
+    retention_s: float | None = None  # Lets another cluster expire this one's sessions.
+    is_collector: bool = False  # The leader only expires sessions, and yields to any coordinator.
 
 
 class StateRecord(Record):
@@ -105,12 +111,26 @@ class HeaderRecord(Record):
 
 
 class IndexRecord(Record):
-    """What is needed to expire and delete a session."""
+    """What is needed to expire and delete a session, and to account for its size."""
 
     tag: int
     id_digest: bytes
     chunk_digests: bytes  # Concatenated, in prompt order.
-    write_time: float  # Unix time of the opening or of the last checkpoint.
+    write_time: float  # Log time of the opening or of the last checkpoint.
+    tenant: str | None = None
+    header_size: int = 0
+    prompt_length: int = 0
+    logprob_size: int = 0  # Bytes per generated token.
+    token_count: int = 0  # Generated tokens, as of the last checkpoint.
+    remaining_token_count: int = 0  # The most that can follow those.
+
+    def record_checkpoint(self, segment: Segment, log_time: float) -> None:
+        self.write_time = log_time
+        if segment.token_ids:
+            new_token_count, self.token_count = segment.end - self.token_count, segment.end
+            self.remaining_token_count = max(self.remaining_token_count - new_token_count, 0)
+        if segment.finish_reason:
+            self.remaining_token_count = 0
 
     def split_digests(self) -> list[bytes]:
         offsets = range(0, len(self.chunk_digests), DIGEST_SIZE)
@@ -131,21 +151,36 @@ def encode_record(key: bytes, record: Record) -> bytes:
     return _PREFIX.pack(FORMAT_VERSION, _compute_checksum(key, body)) + body
 
 
+def verify_record(key: bytes, value: bytes) -> int:
+    """Return the format version of an intact `value`, or raise `DamagedRecordError`."""
+    if len(value) < _PREFIX.size:
+        raise _create_error(key, f"has only {len(value)} bytes")
+    version, checksum = _PREFIX.unpack_from(value)
+    if version not in READABLE_VERSIONS:
+        raise _create_error(
+            key, f"has format version {version}, but this release reads up to {FORMAT_VERSION}"
+        )
+    if checksum != _compute_checksum(key, value[_PREFIX.size :], version):
+        raise _create_error(key, "has a wrong checksum")
+    return int(version)
+
+
 def decode_record(key: bytes, value: bytes, record_type: type[RecordT]) -> RecordT:
+    version = verify_record(key, value)
     try:
-        version, checksum = _PREFIX.unpack_from(value)
-        body = value[_PREFIX.size :]
-        if version != FORMAT_VERSION:
-            problem = f"has format version {version}, but this release reads {FORMAT_VERSION}"
-        elif checksum != _compute_checksum(key, body):
-            problem = "has a wrong checksum"
-        else:
-            return msgspec.msgpack.decode(body, type=record_type)
-    except (struct.error, msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-        problem = f"is not a valid {record_type.__name__}"
-    raise DamagedRecordError(f"token log record {key.decode(errors='replace')} {problem}")
+        record = msgspec.msgpack.decode(value[_PREFIX.size :], type=record_type)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        raise _create_error(key, f"is not a valid {record_type.__name__}") from None
+    if version == 1 and isinstance(record, IndexRecord):
+        # Its Unix time may come from a wrong clock. Log time 0 is the moment of the upgrade.
+        record.write_time = 0.0
+    return record
 
 
-def _compute_checksum(key: bytes, body: bytes) -> int:
-    """The checksum covers `key`, so that a valid value under another key is rejected."""
-    return xxhash.xxh3_64_intdigest(body, seed=xxhash.xxh3_64_intdigest(key))
+def _create_error(key: bytes, problem: str) -> DamagedRecordError:
+    return DamagedRecordError(f"token log record {key.decode(errors='replace')} {problem}")
+
+
+def _compute_checksum(key: bytes, body: bytes, version: int = FORMAT_VERSION) -> int:
+    """Covers `key` and `version`, so that a valid body under another one is rejected."""
+    return xxhash.xxh3_64_intdigest(body, seed=xxhash.xxh3_64_intdigest(key, seed=version - 1))

@@ -10,21 +10,21 @@ class LeadershipLostError(Exception):
 
 
 class FencedTransaction:
-    """Applies its operations only if it can swap the leader record from `previous` to `leader`.
+    """Applies its operations only if it can replace `previous_value` with the record `leader`.
 
     That one comparison fences a deposed coordinator, and rejects a repeated or late attempt.
     """
 
     def __init__(
-        self, leader_key: bytes, previous: LeaderRecord | None, leader: LeaderRecord
+        self, leader_key: bytes, previous_value: bytes | None, leader: LeaderRecord
     ) -> None:
         self.leader = leader
         self.operations: list[Request] = []
         self.byte_count = 0
         self._leader_key = leader_key
         self._comparison: Request = select_key(leader_key) | (
-            {"target": "VALUE", "value": encode_record(leader_key, previous)}
-            if previous
+            {"target": "VALUE", "value": previous_value}
+            if previous_value
             else {"target": "VERSION", "version": 0}
         )
 

@@ -10,7 +10,7 @@ from itertools import filterfalse
 
 import msgspec
 
-from splitserve.tokenlog.catalog import Catalog
+from splitserve.tokenlog.catalog import Catalog, build_index
 from splitserve.tokenlog.chunks import TOKEN_SIZE, pack_chunk, split_prompt
 from splitserve.tokenlog.entries import (
     EpochAdvanced,
@@ -21,15 +21,15 @@ from splitserve.tokenlog.entries import (
     TokensAppended,
 )
 from splitserve.tokenlog.etcd_messages import select_key, select_prefix
-from splitserve.tokenlog.keys import KeySpace, hash_session_id
+from splitserve.tokenlog.keys import KeySpace
 from splitserve.tokenlog.records import (
     BatchRecord,
     HeaderRecord,
-    IndexRecord,
     LeaderRecord,
     Record,
     SegmentMap,
     StateRecord,
+    encode_record,
 )
 from splitserve.tokenlog.tail import LogTail, pack_logprobs, pack_tokens
 from splitserve.tokenlog.transaction import FencedTransaction
@@ -58,7 +58,7 @@ class Batch(FencedTransaction):
 
     def __init__(self, keys: KeySpace, previous: LeaderRecord, is_cleanup_idle: bool) -> None:
         leader = msgspec.structs.replace(previous, sequence=previous.sequence + 1)
-        super().__init__(keys.leader, previous, leader)
+        super().__init__(keys.leader, encode_record(keys.leader, previous), leader)
         self.max_entry_operation_count = MAX_ENTRY_OPERATION_COUNT
         self.max_checkpoint_count = MAX_CHECKPOINT_COUNT
         self.max_cleanup_operation_count = MAX_CLEANUP_OPERATION_COUNT
@@ -213,9 +213,8 @@ class LogWriter:
                 for digest, content in chunks
                 if not self._catalog.is_referenced(digest)
             }
-            id_digest = hash_session_id(entry.request.session_id)
             chunk_digests = b"".join(digest for digest, _ in chunks)
-            self._catalog.add_session(IndexRecord(entry.tag, id_digest, chunk_digests, now))
+            self._catalog.add_session(build_index(entry.request, entry.tag, chunk_digests, now))
         batch.opened_tags.append(entry.tag)
         while self._unwritten_chunks and batch.has_capacity():
             digest, content = self._unwritten_chunks.popitem()
@@ -258,8 +257,7 @@ class LogWriter:
     def _add_checkpoint(self, batch: Batch, now: float) -> None:
         """Move some of the tail into segments. After the last one, delete the batch records."""
         if self._checkpoint_sequence is None:
-            # The absolute value keeps checkpoints running if the wall clock steps back.
-            is_due = abs(now - self._checkpoint_time) >= CHECKPOINT_INTERVAL_S
+            is_due = now - self._checkpoint_time >= CHECKPOINT_INTERVAL_S
             if not (is_due and self._has_batch_records):
                 return
             self._checkpoint_time = now
@@ -284,7 +282,7 @@ class LogWriter:
                     self._checkpoint_tags.append(tag)
                     self._checkpoint_offset = offset + len(segment.token_ids)
                     return
-                index.write_time = now
+                self._catalog.record_checkpoint(segment, now)
                 batch.put_record(self._keys.get_index_key(tag), index)
                 batch.checkpointed_tags.append(tag)
         end_key = self._keys.get_batch_key(self._checkpoint_sequence)
