@@ -1,5 +1,4 @@
 import contextlib
-import itertools
 import ssl
 
 import pytest
@@ -10,11 +9,13 @@ from splitserve.cli.main import app
 from splitserve.cli.options import load_credentials
 from splitserve.errors import UserError
 from splitserve.rpc.tls import (
+    CLIENT_ROLES,
     Credentials,
     create_credentials,
-    create_role_credentials,
     require_credentials,
 )
+from tests.formats.contents import SAMPLE_DIRECTORY
+from tests.rpc.roles import create_roles, create_unverifying_context
 
 
 def test_command_creates_private_files_for_the_given_hosts(tmp_path):
@@ -31,11 +32,11 @@ def test_command_creates_private_files_for_the_given_hosts(tmp_path):
     assert {str(name.value) for name in names} == expected
 
 
-def can_connect(client_credentials, server_credentials):
+def can_connect(client_context, server_context):
     to_client, to_server = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client = client_context.wrap_bio(to_client, to_server)
+    server = server_context.wrap_bio(to_server, to_client, True)
     try:
-        client = client_credentials.create_client_context().wrap_bio(to_client, to_server)
-        server = server_credentials.create_server_context().wrap_bio(to_server, to_client, True)
         for peer in (client, server):
             with contextlib.suppress(ssl.SSLWantReadError):
                 peer.do_handshake()
@@ -46,21 +47,60 @@ def can_connect(client_credentials, server_credentials):
     return True
 
 
-def test_a_role_accepts_only_the_roles_that_need_it(tmp_path):
-    create_role_credentials(tmp_path)
-    servers = ("worker", "log", "coordinator")
-    links = {
-        (client, server)
-        for client, server in itertools.product((*servers, "gateway"), servers)
-        if can_connect(Credentials(tmp_path / client), Credentials(tmp_path / server))
+@pytest.mark.parametrize(
+    ("role", "client_role", "expected_roles"),
+    [
+        ("worker", None, {"worker", "coordinator"}),
+        ("coordinator", None, {"gateway"}),
+        ("log", None, {"log", "coordinator"}),
+        ("log", "log", {"log"}),
+    ],
+)
+def test_server_accepts_only_its_client_roles(tmp_path, role, client_role, expected_roles):
+    roles = create_roles(tmp_path)
+    server = roles[role].create_server_context(client_role)
+    clients = {name: create_unverifying_context(roles[name]) for name in roles}
+    assert {name for name in roles if can_connect(clients[name], server)} == expected_roles
+
+
+@pytest.mark.parametrize(
+    ("role", "server_role", "expected_role"),
+    [
+        ("gateway", None, "coordinator"),
+        ("coordinator", None, "worker"),
+        ("coordinator", "log", "log"),
+        ("worker", None, "worker"),
+        ("log", "log", "log"),
+    ],
+)
+def test_client_accepts_only_one_server_role(tmp_path, role, server_role, expected_role):
+    roles = create_roles(tmp_path)
+    if server_role:
+        client = roles[role].create_client_context(server_role)
+    else:
+        client = roles[role].create_endpoint_context()
+    servers = {
+        name: create_unverifying_context(roles[name], ssl.PROTOCOL_TLS_SERVER) for name in roles
     }
-    assert links == {
-        ("gateway", "coordinator"),
-        ("coordinator", "worker"),
-        ("coordinator", "log"),
-        ("worker", "worker"),
-        ("log", "log"),
-    }
+    assert {name for name in roles if can_connect(client, servers[name])} == {expected_role}
+
+
+def test_credentials_of_the_wrong_role_are_reported(tmp_path):
+    with pytest.raises(UserError, match="role 'gateway', which may not connect to the role 'log'"):
+        create_roles(tmp_path)["gateway"].create_client_context("log")
+
+
+@pytest.mark.parametrize("role", CLIENT_ROLES)
+def test_certificates_of_the_first_release_have_roles(role):
+    """The sample's key files are empty, because private keys do not belong in a repository."""
+    directory = SAMPLE_DIRECTORY / "credentials-0.1.0"
+    credentials = Credentials(directory / role)
+    assert credentials.role == role
+    certificate = x509.load_pem_x509_certificate(credentials.certificate_file.read_bytes())
+    for client_role in CLIENT_ROLES[role]:
+        pem = Credentials(directory / client_role).read_ca_certificate(role)
+        (authority,) = x509.load_pem_x509_certificates(pem.encode())
+        certificate.verify_directly_issued_by(authority)
 
 
 def test_existing_files_are_never_overwritten(tmp_path):

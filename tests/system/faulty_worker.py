@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from splitserve import rpc
 from splitserve.cli.main import main
 from splitserve.protocol.peer import KvAppend, KvReadReply
-from splitserve.protocol.worker import Hello, Poll, SetTensor, Step, StepResult
+from splitserve.protocol.worker import GetTensor, Hello, Poll, Step, StepResult
 from splitserve.rpc.connection import RemoteError
 from splitserve.rpc.frame import FrameKind, encode_frame
 from splitserve.tensor.cpu import CpuDevice
@@ -141,7 +141,7 @@ def send_stale_peer_data(trigger_file):
         receivers = {peer for peer, message in withheld if send_message(links, peer, message)}
         for peer in receivers:
             with contextlib.suppress(RemoteError):  # A peer handles messages in order.
-                await links.send_request(peer, SetTensor("", 0, b""))
+                await links.send_request(peer, GetTensor("", 0, 0))
         os._exit(0 if receivers else 1)
 
     async def listen_and_handle_signals(server, host, port):

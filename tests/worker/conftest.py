@@ -15,17 +15,19 @@ async def start_worker(tmp_path):
     """Return a function that starts a worker on a free port and returns its accepted client."""
     tasks = []
 
-    async def start_worker(directory=None, *, has_checkpoints=True):
+    async def start_worker(directory=None, *, has_checkpoints=True, role_credentials=None):
+        credentials = role_credentials or {}
         worker_id = len(tasks)
         directory = directory or tmp_path / str(worker_id)
         device, store = CpuDevice(32 * 2**20, 1), BlobStore(directory, 2**30)
         checkpoint_store = CheckpointStore(directory)
         checkpointer = Checkpointer(checkpoint_store, is_enabled=has_checkpoints)
-        server = WorkerServer(device, store, checkpointer, None, None)
+        server = WorkerServer(device, store, checkpointer, credentials.get("worker"), None)
         listener = await server.listen("127.0.0.1", 0)
         tasks.append(asyncio.create_task(server.serve_forever(listener)))
         address = f"127.0.0.1:{listener.sockets[0].getsockname()[1]}"
-        client = await WorkerClient(address, worker_id).connect()
+        client = WorkerClient(address, worker_id, credentials=credentials.get("coordinator"))
+        await client.connect()
         client.device, client.checkpoint_path = device, checkpoint_store.path
         client.get_cache = lambda: server._core.replica.cache
         await client.send_hello()

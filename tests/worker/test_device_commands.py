@@ -74,12 +74,12 @@ async def test_copy_between_overlapping_ranges(client):
 async def test_copy_to_a_peer(client, start_worker):
     peer = await start_worker()
     await peer.send_request(AllocateBuffer("b", SIZE))
-    copy = CopyTensor("a", 0, "b", 0, SIZE, peer=1)
-    await client.configure_worker([client, peer])
-    with pytest.raises(RemoteError, match="current member"):
-        await client.send_request(copy)
+    copy = CopyTensor("a", 0, "b", 0, SIZE, peer=0)
     await peer.configure_worker([client, peer])
-    await client.send_request(copy)
+    with pytest.raises(RemoteError, match="current member"):
+        await peer.send_request(copy)
+    await client.configure_worker([client, peer])
+    await peer.send_request(copy)
     assert await read_buffer(peer, "b") == DATA
 
 
@@ -91,6 +91,7 @@ async def test_bad_commands_leave_state_intact(client):
         (GetTensor("missing", 0, 1), "not allocated"),
         (GetTensor("a", 0, 2**40), "size"),
         (CopyTensor("a", 0, "a", 1, SIZE), "offset"),
+        (CopyTensor("a", 1, "a", 0, SIZE), "offset"),
         (CopyTensor("a", 0, "a", 0, 1, peer=9), "not a member"),
         (LoadBlob("short", 1, None), "digest"),
         (LoadBlob("0" * 64, SIZE + 1, "a"), "size"),

@@ -79,7 +79,7 @@ def load_credentials(directory: Path | None) -> Credentials | None:
     if directory is None:
         return None
     credentials = Credentials(directory.expanduser().absolute())
-    credentials.create_client_context()  # Reports missing or invalid files before the node starts.
+    credentials.create_endpoint_context()  # Reports missing or invalid files before the start.
     return credentials
 
 

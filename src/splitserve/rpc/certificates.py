@@ -1,4 +1,4 @@
-"""Generates the X.509 certificates for mutual TLS."""
+"""Generates and parses the X.509 certificates for mutual TLS."""
 
 import datetime
 import secrets
@@ -83,6 +83,15 @@ def generate_identity(name: str, hosts: Sequence[str]) -> Identity:
             serialization.NoEncryption(),
         ),
     )
+
+
+def split_certificates(pem: bytes) -> dict[str, str]:
+    """Return each certificate in `pem` by its issuer's organization. Raises `ValueError`."""
+    certificates = {}
+    for certificate in x509.load_pem_x509_certificates(pem):
+        issuer = certificate.issuer.rfc4514_string().removeprefix("O=")
+        certificates[issuer] = certificate.public_bytes(serialization.Encoding.PEM).decode()
+    return certificates
 
 
 def _parse_alternative_name(host: str) -> x509.GeneralName:

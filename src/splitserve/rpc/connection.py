@@ -20,6 +20,7 @@ from splitserve.rpc.frame import (
     VersionMismatchError,
     encode_frame,
 )
+from splitserve.rpc.tls import get_peer_roles
 
 logger = logging.getLogger(__name__)
 
@@ -87,6 +88,7 @@ class Connection(asyncio.BufferedProtocol):
         self.is_open = False
         self.close_reason = ""
         self.peer_address = "unknown address"
+        self.peer_roles: frozenset[str] = frozenset()
         self._sender = sender
         self._handler = handler
         self._decoder = FrameDecoder(incoming_type)
@@ -94,6 +96,10 @@ class Connection(asyncio.BufferedProtocol):
         self._last_request_id = 0
         self._pending_replies: dict[int, asyncio.Future[Envelope | None]] = {}
         self._closed = asyncio.Event()
+
+    def set_sender(self, sender: SenderIdentity) -> None:
+        """Stamp all later frames with the values of `sender`."""
+        self._sender = sender
 
     def send_message(self, message: Any) -> None:
         """Send a one-way message, or drop it if the connection is closed."""
@@ -141,6 +147,7 @@ class Connection(asyncio.BufferedProtocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self.is_open = True
+        self.peer_roles = get_peer_roles(transport.get_extra_info("ssl_object"))
         if peer_name := transport.get_extra_info("peername"):
             self.peer_address = format_address(*peer_name[:2])
             _configure_socket(transport.get_extra_info("socket"))

@@ -29,7 +29,7 @@ class Endpoint:
         self.incarnation = secrets.randbits(63) if incarnation is None else incarnation
         self._incoming_type = incoming_type
         self._credentials = credentials
-        self._client_context = credentials.create_client_context() if credentials else None
+        self._client_context = credentials.create_endpoint_context() if credentials else None
 
     async def listen(self, host: str, port: int, handler: Handler) -> asyncio.Server:
         """Accept connections. Closing the returned server leaves accepted connections open."""
@@ -97,7 +97,8 @@ def describe_os_error(error: OSError) -> str:
     if isinstance(error, ssl.SSLCertVerificationError):
         return (
             f"the peer's certificate was rejected ({error.verify_message}); "
-            "all nodes need --credentials from the same `credentials create`"
+            "check the address, and that each node has its own role's --credentials "
+            "from the same `credentials create`"
         )
     if isinstance(error, ssl.SSLError):
         return f"handshake failed ({error.reason}); check the address and the peer's --credentials"

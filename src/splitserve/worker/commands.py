@@ -87,9 +87,8 @@ class CommandExecutor:
                     await self._run_blocking(self._free_buffer, handle)
                 case SetTensor(handle, offset, data):
                     await self._run_blocking(self._weights.write_buffer, handle, offset, data)
-                case GetTensor(handle, offset, size):
-                    _check_range("size", size, MAX_READ_BYTES)
-                    return Data(await self._run_blocking(device.read_buffer, handle, offset, size))
+                case GetTensor():
+                    return await self.read_tensor(command)
                 case CopyTensor():
                     await self._copy_tensor(command)
                 case SetKvPool():
@@ -132,28 +131,31 @@ class CommandExecutor:
                 )
         return Done()
 
-    async def _copy_tensor(self, copy: CopyTensor) -> None:
-        async def write_chunk(start: int, data: bytes) -> None:
-            offset = copy.target_offset + start
-            if copy.peer is None or copy.peer == self._core.membership.configuration.worker_id:
-                await self._run_blocking(self._weights.write_buffer, copy.target, offset, data)
-            else:
-                await self._peers.send_request(copy.peer, SetTensor(copy.target, offset, data))
+    async def read_tensor(self, read: GetTensor) -> Data:
+        """Skips the command order, or two workers that copy from each other would deadlock."""
+        _check_range("size", read.size, MAX_READ_BYTES)
+        arguments = read.handle, read.offset, read.size
+        return Data(await self._run_blocking(self._device.read_buffer, *arguments))
 
-        self._check_buffer_range(copy.source, copy.source_offset, copy.size)
-        for bound in (0, copy.size):  # Empty writes check the target before any of it changes.
-            await write_chunk(bound, b"")
+    async def _copy_tensor(self, copy: CopyTensor) -> None:
+        self._check_buffer_range(copy.target, copy.target_offset, copy.size)
+        for bound in (0, copy.size):  # Empty reads check the source before the target changes.
+            await self._read_source(copy, bound, 0)
         starts = range(0, copy.size, COPY_CHUNK_BYTES)
         # As in memmove, the direction makes a copy between overlapping ranges safe.
         for start in reversed(starts) if copy.target_offset > copy.source_offset else starts:
-            offset, size = copy.source_offset + start, min(COPY_CHUNK_BYTES, copy.size - start)
-            data = await self._run_blocking(self._device.read_buffer, copy.source, offset, size)
-            await write_chunk(start, data)
+            data = await self._read_source(copy, start, min(COPY_CHUNK_BYTES, copy.size - start))
+            offset = copy.target_offset + start
+            await self._run_blocking(self._weights.write_buffer, copy.target, offset, data)
 
-    async def write_peer_chunk(self, chunk: SetTensor) -> Done:
-        """Skips the command order, or two workers that copy to each other would deadlock."""
-        await self._run_blocking(self._weights.write_buffer, chunk.handle, chunk.offset, chunk.data)
-        return Done()
+    async def _read_source(self, copy: CopyTensor, start: int, size: int) -> bytes:
+        read = GetTensor(copy.source, copy.source_offset + start, size)
+        if copy.peer is None or copy.peer == self._core.membership.configuration.worker_id:
+            return (await self.read_tensor(read)).data
+        reply = await self._peers.send_request(copy.peer, read)
+        if not isinstance(reply, Data) or len(reply.data) != size:
+            raise CommandError(f"peer {copy.peer} did not reply with {size} bytes")
+        return reply.data
 
     async def _set_kv_pool(self, command: SetKvPool) -> None:
         core, handle, layout = self._core, command.handle, command.layout

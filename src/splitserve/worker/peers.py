@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Iterable
 
 from splitserve.protocol.peer import PeerMessage
-from splitserve.protocol.worker import Member, SetTensor
+from splitserve.protocol.worker import GetTensor, Member
 from splitserve.rpc.connection import Connection
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.frame import Envelope
@@ -71,7 +71,7 @@ class PeerLinks:
         link.connection.send_message(message)
         return True
 
-    async def send_request(self, worker_id: int, request: SetTensor) -> object:
+    async def send_request(self, worker_id: int, request: GetTensor) -> object:
         """Return the reply, or raise `RemoteError` or `ConnectionError`."""
         link = self._open_link(worker_id)
         if link is None:

@@ -15,12 +15,12 @@ from splitserve.protocol.worker import (
     ControlMessage,
     DeviceCommand,
     Done,
+    GetTensor,
     Hello,
     Message,
     ReadBlob,
     Scrub,
     SetKvPool,
-    SetTensor,
     WorkerEvent,
     WorkerInfo,
 )
@@ -47,6 +47,9 @@ logger = logging.getLogger(__name__)
 MAX_OPEN_REQUESTS = 1024  # Per connection.
 GIL_SWITCH_INTERVAL_S = 0.0005  # With Python's 5 ms, a busy command thread would delay polls.
 
+# Every command and control message needs a connection on which one of these was accepted.
+_ATTACHMENT_TYPES = (Hello, AttachScheduler)
+
 
 class WorkerServer:
     """Create it on the event loop. The constructor runs the device's self-test."""
@@ -62,6 +65,8 @@ class WorkerServer:
         self._device = device
         self._checkpointer = checkpointer
         self._endpoint = Endpoint(ToWorker, credentials)
+        # Members accept frames by incarnation, so workers outside the group must not learn it.
+        self._anonymous_endpoint = Endpoint(ToWorker, credentials, incarnation=0)
         self._peers = PeerLinks(self._endpoint)
         self._core = WorkerCore(self._endpoint.incarnation, device, self)
         self._device_thread = DeviceThread(device, step_time, self._handle_run_result)
@@ -75,7 +80,7 @@ class WorkerServer:
             store,
             checkpointer,
             self._peers,
-            self._endpoint,
+            self._anonymous_endpoint,
         )
         self._control: Connection | None = None
         self._scheduler: Connection | None = None
@@ -117,10 +122,16 @@ class WorkerServer:
 
     def handle_open(self, connection: Connection) -> None:
         self._requests[connection] = set()
+        if "coordinator" not in connection.peer_roles:
+            connection.set_sender(self._anonymous_endpoint)
 
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
         message = envelope.message
-        if isinstance(message, AttachScheduler):
+        is_coordinator = "coordinator" in connection.peer_roles
+        if not is_coordinator and isinstance(message, _ATTACHMENT_TYPES):
+            reason = f"{type(message).__name__} requires a coordinator's certificate"
+            connection.send_error(envelope.request_id, reason)
+        elif isinstance(message, AttachScheduler):
             self._attach_scheduler(connection, envelope)
         elif envelope.request_id:
             self._start_request(connection, envelope)
@@ -220,8 +231,8 @@ class WorkerServer:
         if isinstance(request, ReadBlob):  # It changes nothing, and may come from any group.
             return partial(self._executor.execute_command, request, connection)
         origin = Origin(envelope.incarnation, envelope.epoch)
-        if isinstance(request, SetTensor) and self._core.membership.find_sender(origin):
-            return partial(self._executor.write_peer_chunk, request)
+        if isinstance(request, GetTensor) and self._core.membership.find_sender(origin):
+            return partial(self._executor.read_tensor, request)
         raise CommandError(
             f"{type(request).__name__} is not allowed on this connection: device commands need "
             "the latest accepted Hello, and peer requests need a current member"
