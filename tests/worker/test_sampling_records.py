@@ -5,7 +5,7 @@ import zlib
 import pytest
 from msgspec.structs import replace
 
-from splitserve.protocol.worker import SamplingDelta, StepRejected
+from splitserve.protocol.worker import RejectionCode, SamplingDelta, StepRejected
 from splitserve.worker.execution import sampling_records
 from tests.worker.core_harness import FakeNetwork, create_chain, create_step
 
@@ -30,20 +30,20 @@ def test_delta_extends_and_replaces_its_base(worker):
     assert send_delta(worker, 1, None, zlib.compress(b"base")) == b"base"
     assert send_delta(worker, 2, 1, b"+1") == b"base+1"
     assert send_delta(worker, 3, 2, b"") == b"base+1"
-    assert send_delta(worker, 2, 1, b"+1").is_record_unknown
+    assert send_delta(worker, 2, 1, b"+1").code == RejectionCode.UNKNOWN_RECORD
 
 
 def test_unused_record_expires(worker):
     send_delta(worker, 1, None, zlib.compress(b"base"))
     worker.network.advance_time(sampling_records.EXPIRY_S)
-    assert send_delta(worker, 2, 1, b"").is_record_unknown
+    assert send_delta(worker, 2, 1, b"").code == RejectionCode.UNKNOWN_RECORD
 
 
 def test_full_cache_evicts_its_oldest_record(worker, monkeypatch):
     monkeypatch.setattr(sampling_records, "MAX_TOTAL_BYTES", 25)
     for key in (1, 2, 2, 3):
         send_delta(worker, key, None, zlib.compress(bytes(10)))
-    assert send_delta(worker, 4, 1, b"").is_record_unknown
+    assert send_delta(worker, 4, 1, b"").code == RejectionCode.UNKNOWN_RECORD
     assert send_delta(worker, 5, 2, b"") == bytes(10)
 
 
@@ -59,4 +59,4 @@ def test_full_cache_evicts_its_oldest_record(worker, monkeypatch):
 def test_invalid_record_is_rejected(worker, data):
     rejection = send_delta(worker, 1, None, data)
     assert isinstance(rejection, StepRejected)
-    assert not rejection.is_record_unknown
+    assert rejection.code == RejectionCode.INVALID_STEP

@@ -10,7 +10,7 @@ import msgspec
 
 from splitserve.tensor.sampling import SamplingParams
 
-FinishReason = Literal["stop", "length", "cancelled"]
+FinishReason = Literal["stop", "length", "cancelled", "error"]
 RefusalCode = Literal[
     "redundancy_exhausted", "capacity_exceeded", "session_not_found", "invalid_request"
 ]

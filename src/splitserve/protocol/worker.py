@@ -6,6 +6,7 @@ A request gets one reply or a `RemoteError`. The other messages are one-way and 
 import time
 from array import array
 from collections.abc import Iterable
+from enum import IntEnum
 from typing import Annotated
 
 import msgspec
@@ -258,15 +259,24 @@ class ChainedStep(Message):
         return ChainedStep(step, sources)
 
 
+class RejectionCode(IntEnum):
+    MISSING_KV = 0  # A retry starts from the lengths in `block_states`.
+    UNKNOWN_RECORD = 1  # The worker lacks the base of a `SamplingDelta`. A retry sends it whole.
+    QUEUE_FULL = 2
+    NO_KV_POOL = 3  # The worker can run no step.
+    INVALID_STEP = 4  # The cause of these two is either the worker or one of the step's rows.
+    DEVICE_ERROR = 5
+
+
 class StepRejected(Message):
     """The worker ran no row of the step."""
 
     step_id: int
     epoch: int  # Of the step.
+    code: RejectionCode
     reason: str
     block_states: bytes  # BLOCK_STATE of every block that failed the check.
     change_count: int = 0  # As in `Report`, at the time of `block_states`.
-    is_record_unknown: bool = False  # The worker lacks the base of a `SamplingDelta`.
 
 
 class BlockCopy(Record, frozen=True):

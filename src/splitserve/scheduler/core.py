@@ -3,6 +3,8 @@
 A step's result leads to the next step here. The coordinator gets the tokens in batches.
 """
 
+import logging
+
 from splitserve.clock import Clock, IntervalTimer
 from splitserve.protocol import scheduler as messages
 from splitserve.protocol.validation import ModelLimits, validate_logprobs, validate_worker_event
@@ -15,6 +17,8 @@ from splitserve.scheduler.members import GroupMembers
 from splitserve.scheduler.sequence import Sequence
 from splitserve.scheduler.status import describe_group
 from splitserve.scheduler.verifier import Outcome
+
+logger = logging.getLogger(__name__)
 
 STATUS_INTERVAL_S = 0.1
 OUTPUTS_PER_SECOND = 600  # From all groups together: each message wakes the coordinator.
@@ -72,6 +76,10 @@ class GroupCore:
                 group.handle_rejection(worker_id, message)
             case Report():
                 group.handle_report(worker_id, message)
+        while group.failed_sequences:
+            sequence = group.failed_sequences.pop()
+            logger.error("session %s ends: all of its steps fail", sequence.request.session_id)
+            self._report_failure(self._remove_sequence(sequence))
         while group.defects:
             defective_id, defect = group.defects.popitem()
             is_member = defective_id in self.members.roles
@@ -85,7 +93,7 @@ class GroupCore:
 
     def handle_tick(self, monotonic_s: float) -> None:
         self._clock.advance_to(monotonic_s)
-        self.group.handle_tick()
+        self.group.handle_tick(has_lease=self._clock.now < self._lease_end)
         self._finish_event()
         output = self._output
         has_pool_changed = output.available_block_count != self.group.blocks.available_count
@@ -99,7 +107,13 @@ class GroupCore:
     def _apply_command(self, command: messages.GroupCommand) -> None:
         match command:
             case messages.StartSequence(run_id, tag, request, token_ids):
-                self._start_sequence(run_id, Sequence(tag, request, token_ids))
+                try:
+                    new_sequence = Sequence(tag, request, token_ids)
+                except Exception:  # This interprets the request, and changes no shared state.
+                    logger.exception("session %s cannot start", request.session_id)
+                    self._report_failure(run_id)
+                else:
+                    self._start_sequence(run_id, new_sequence)
             case messages.StopSequence(run_id):
                 if sequence := self._sequences.get(run_id):
                     self._remove_sequence(sequence)
@@ -159,6 +173,10 @@ class GroupCore:
         self._output.cached_counts[run_id] = match.length
         group.counters["prefix_cache_queries"] += len(sequence.tokens)
         group.counters["prefix_cache_hits"] += match.length
+
+    def _report_failure(self, run_id: int) -> None:
+        self._output.finish_reasons[run_id] = "error"
+        self._is_output_urgent = True
 
     def _remove_sequence(self, sequence: Sequence) -> int:
         """Return its run id."""

@@ -18,7 +18,9 @@ from splitserve.protocol.worker import (
     ControlMessage,
     CopyBlocks,
     DropBlocks,
+    RejectionCode,
     Report,
+    Route,
     Scrub,
     StepRejected,
     StepResult,
@@ -26,6 +28,9 @@ from splitserve.protocol.worker import (
 from splitserve.scheduler.batching.depth import PipelineDepth
 from splitserve.scheduler.batching.step_builder import StepBuilder
 from splitserve.scheduler.health.failure_detector import FailureDetector
+from splitserve.scheduler.health.isolation import IsolationTable
+from splitserve.scheduler.health.probes import ProbeTable
+from splitserve.scheduler.health.progress import ProgressMonitor
 from splitserve.scheduler.interface import GroupEffects
 from splitserve.scheduler.kv.block_manager import BlockManager
 from splitserve.scheduler.kv.inventory import KvInventory
@@ -44,6 +49,9 @@ logger = logging.getLogger(__name__)
 REROUTE_DELAY_S = 0.004
 # Early enough for a standby to take over before the workers count as down and sessions are refused.
 UNREACHABLE_TIMEOUT_S = 0.4
+RECOVERY_PROBE_INTERVAL_S = 0.5
+NO_PROGRESS_OUTAGE = "the workers answer polls but complete no steps; check their links"
+STEP_FAILURE_CODES = (RejectionCode.INVALID_STEP, RejectionCode.DEVICE_ERROR)
 
 
 class ReplicaGroup:
@@ -57,6 +65,7 @@ class ReplicaGroup:
     ) -> None:
         self.counters: Counter[str] = Counter()
         self.defects: dict[int, str] = {}  # Workers found to be wrong, for the caller to fence.
+        self.failed_sequences: list[Sequence] = []  # Out of retries, for the caller to end.
         self._clock = clock
         self._effects = effects
         self._replication = settings.replication
@@ -67,14 +76,21 @@ class ReplicaGroup:
         self._depth = PipelineDepth(clock, placement.topology.shard_count, settings.pipeline_depth)
         router = self.replicas.build_router()
         is_verified = settings.replication == Replication.VERIFY
+        builder = StepBuilder(epoch, placement.block_size, is_verified=is_verified)
+        self._isolation = IsolationTable()
+        self._probes = ProbeTable(clock, self.blocks, builder)
+        self._progress = ProgressMonitor(clock, placement.topology.shard_count)
+        self._routes_to_probe: set[Route] = set()
+        self._recovery_timer = IntervalTimer(clock, RECOVERY_PROBE_INTERVAL_S)
         self.scheduler = Scheduler(
             clock,
             inventory,
             self.detector,
+            self._isolation,
             router,
             settings.replication,
             self._depth,
-            StepBuilder(epoch, placement.block_size, is_verified=is_verified),
+            builder,
             self.counters,
         )
         self._block_scan: BlockScan | None = BlockScan(inventory)
@@ -89,7 +105,9 @@ class ReplicaGroup:
 
     @property
     def outage(self) -> str | None:
-        return self.scheduler.router.describe_outage()
+        if routing_outage := self.scheduler.router.describe_outage():
+            return routing_outage
+        return NO_PROGRESS_OUTAGE if self._progress.is_stalled else None
 
     # Workers
 
@@ -111,6 +129,8 @@ class ReplicaGroup:
         self.detector.remove_worker(worker_id)
         self.detector.poll_workers(min_interval_s=0)
         self.scheduler.abandon_worker(worker_id)
+        self._probes.abandon_worker(worker_id)
+        self._routes_to_probe.clear()
         self._update_routes(REROUTE_DELAY_S)
 
     def is_reachable(self, worker_id: int) -> bool:
@@ -154,18 +174,23 @@ class ReplicaGroup:
 
         It does so after each token, because a step can have several for one mirrored sequence.
         """
-        if self._is_outstanding(worker_id, result):
+        if probe := self._probes.pop_probe(result.step_id):
+            self.failed_sequences += self._isolation.charge_failures(probe.route, probe.sent_at)
+            self._progress.record_progress()
+        elif self._is_outstanding(worker_id, result):
             for sequence, output in self.scheduler.complete_step(result):
                 yield sequence, self._apply_output(sequence, output)
+            self._progress.record_progress()
 
     def handle_rejection(self, worker_id: int, rejection: StepRejected) -> None:
-        if self._is_outstanding(worker_id, rejection):
-            if not (rejection.block_states or rejection.is_record_unknown):  # A retry would fail.
-                logger.warning(
-                    "%s failed a step: %s", self.replicas[worker_id].name, rejection.reason
-                )
-                self.detector.record_device_failure(worker_id)
-                self._update_health()
+        if self._probes.pop_probe(rejection.step_id):
+            if rejection.code in STEP_FAILURE_CODES:
+                self._record_device_failure(worker_id, rejection.reason)
+        elif self._is_outstanding(worker_id, rejection):
+            if rejection.code in STEP_FAILURE_CODES:
+                self._isolate_step(worker_id, rejection)
+            elif rejection.code is RejectionCode.NO_KV_POOL:
+                self._record_device_failure(worker_id, rejection.reason)
             self.counters["rejected_steps"] += 1
             # Reports list only changes, so none would correct a state that a late rejection set.
             if rejection.change_count >= self.detector.workers[worker_id].change_count:
@@ -178,6 +203,7 @@ class ReplicaGroup:
             return
         lost_step_ids = self.detector.handle_report(worker_id, report)
         self._depth.record_report(worker_id, report)
+        self._progress.record_report(report)
         replica = self.replicas[worker_id]
         replica.step_count, replica.overrun_count = report.step_count, report.overrun_count
         if report.defect:
@@ -191,9 +217,10 @@ class ReplicaGroup:
             self._request_reroute(0)
             self._update_health()
 
-    def handle_tick(self) -> None:
+    def handle_tick(self, *, has_lease: bool) -> None:
         self.detector.handle_tick()
         self._update_health()
+        self._monitor_progress(has_lease=has_lease)
         if self._block_scan:
             self._adopt_blocks_when_ready(self._block_scan)
         elif self._scan_timer.restart_if_due():
@@ -201,6 +228,8 @@ class ReplicaGroup:
             self._repair_replicas()
 
     def issue_steps(self, epoch: int) -> None:
+        while self._routes_to_probe:
+            self._send_probe(self._routes_to_probe.pop(), epoch)
         if self._reroute_at is not None and self._clock.now >= self._reroute_at:
             self._reroute_at = None
             self.scheduler.reroute_sequences()
@@ -236,6 +265,43 @@ class ReplicaGroup:
     def _broadcast_message(self, message: ControlMessage) -> None:
         for worker_id in self.detector.workers:
             self._effects.send_to_worker(worker_id, message)
+
+    # Failed steps and progress
+
+    def _isolate_step(self, worker_id: int, rejection: StepRejected) -> None:
+        step = self.scheduler.steps[rejection.step_id]
+        is_alone = len(step.chunks) == 1
+        for chunk in step.chunks:
+            if chunk.cursor.sequence in self.scheduler.cursors:
+                self._isolation.record_failure(chunk, worker_id, self._clock.now, is_alone=is_alone)
+        if not self._probes.has_probe(step.message.route):
+            logger.warning("%s failed a step: %s", self.replicas[worker_id].name, rejection.reason)
+            self._routes_to_probe.add(step.message.route)
+
+    def _record_device_failure(self, worker_id: int, reason: str) -> None:
+        logger.warning("%s cannot run steps: %s", self.replicas[worker_id].name, reason)
+        self._isolation.release_all_sequences()
+        self.detector.record_device_failure(worker_id)
+        self._update_health()
+
+    def _send_probe(self, route: Route, epoch: int) -> None:
+        if not self._probes.has_probe(route):
+            latest_sequence = next(reversed(self.scheduler.cursors), None)
+            step = self._probes.create_probe(route, epoch, latest_sequence)
+            self._effects.send_to_worker(route[0], step)
+
+    def _monitor_progress(self, *, has_lease: bool) -> None:
+        routes = set(filter(None, self.scheduler.router.lane_routes))
+        has_sequences = bool(self.scheduler.cursors)
+        self._progress.handle_tick(
+            self.detector.step_latency_s,
+            has_runnable_sequences=has_sequences and has_lease and bool(routes),
+        )
+        self._probes.expire_probes(self._progress.timeout_s)
+        # A stalled group gets no new sequences, so only a probe can show that it has recovered.
+        is_probe_needed = self._progress.is_stalled and not has_sequences
+        if is_probe_needed and self._recovery_timer.restart_if_due():
+            self._routes_to_probe |= routes
 
     # Routing
 

@@ -12,6 +12,7 @@ from splitserve.protocol.worker import Route
 OTHER_LANE_COST = 1
 FREE_LAG = 7  # A copy that is up to date appears this far behind between two reports.
 DRAINING_COST = 8
+FAILURE_COST = 1e9  # Outweighs any recomputation: the alternative is to end the session.
 HEALTH_COSTS = {
     Health.HEALTHY: 0.0,
     Health.SUSPECT: 10.0,
@@ -55,7 +56,13 @@ class Router:
         worker_cost = sum(self._worker_costs.get(worker_id, math.inf) for worker_id in route)
         return worker_cost + sum(self._link_costs.get(link, 0) for link in pairwise(route))
 
-    def find_route(self, computed_counts: Mapping[int, int], lane: int) -> Route | None:
+    def find_route(
+        self,
+        computed_counts: Mapping[int, int],
+        lane: int,
+        failure_counts: Mapping[int, int] | None = None,
+    ) -> Route | None:
+        """Return the cheapest route, given a sequence's tokens and failed steps on each worker."""
         if not all(self._stages):
             return None
         # Tokens that a whole shard lacks are recomputed on any route, so they are not lag.
@@ -69,6 +76,8 @@ class Router:
             for worker_id, copy, cost in stage:
                 lag = best_start - computed_counts[worker_id]
                 cost += (lag if lag > FREE_LAG else 0) + (copy != lane) * OTHER_LANE_COST
+                if failure_counts:
+                    cost += failure_counts.get(worker_id, 0) * FAILURE_COST
                 path_cost, path = min(
                     (total + self._get_link_cost(path, worker_id), path) for total, path in paths
                 )

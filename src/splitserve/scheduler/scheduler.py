@@ -21,6 +21,7 @@ from splitserve.scheduler.batching.pipeline import (
 )
 from splitserve.scheduler.batching.step_builder import IssuedStep, StepBuilder
 from splitserve.scheduler.health.failure_detector import FailureDetector
+from splitserve.scheduler.health.isolation import IsolationTable
 from splitserve.scheduler.kv.inventory import KvInventory
 from splitserve.scheduler.router import Router
 from splitserve.scheduler.sequence import Output, Sequence
@@ -38,6 +39,7 @@ class Scheduler:
         clock: Clock,
         inventory: KvInventory,
         detector: FailureDetector,
+        isolation: IsolationTable,
         router: Router,
         replication: Replication,
         depth: PipelineDepth,
@@ -51,6 +53,7 @@ class Scheduler:
         self._clock = clock
         self._inventory = inventory
         self._detector = detector
+        self._isolation = isolation
         self._replication = replication
         self._depth = depth
         self._builder = builder
@@ -73,6 +76,7 @@ class Scheduler:
             self._route_cursor(Cursor(sequence, lane))
 
     def remove_sequence(self, sequence: Sequence) -> None:
+        self._isolation.release_sequence(sequence)
         for cursor in self.cursors.pop(sequence).values():
             self._lane_sizes[cursor.lane] -= 1
             self._detach_cursor(cursor)
@@ -126,6 +130,9 @@ class Scheduler:
         self._retire_step(step.pipeline, result.step_id, has_result=True)
         step.pipeline.apply_result(result)
         self._inventory.apply_step(step.message.route, step.message.segments)
+        first_chunk = step.chunks[0]
+        if 0 < first_chunk.cursor.isolated_end <= first_chunk.end:
+            self._end_isolation(first_chunk.cursor)
         for (cursor, _, end, _, _), output in outputs:
             if cursor.sequence in self.cursors and end == len(cursor.sequence.tokens):
                 yield cursor.sequence, output
@@ -146,6 +153,12 @@ class Scheduler:
             if cursor.pipeline and worker_id in cursor.pipeline.route:
                 self._detach_cursor(cursor)
 
+    def _end_isolation(self, cursor: Cursor) -> None:
+        self._isolation.release_sequence(cursor.sequence)
+        cursor.isolated_end = 0
+        if cursor.pipeline:
+            cursor.pipeline.queue_next_token(cursor)
+
     def _detach_cursor(self, cursor: Cursor) -> None:
         if cursor.pipeline:
             cursor.pipeline.remove_cursor(cursor)
@@ -154,7 +167,8 @@ class Scheduler:
     def _route_cursor(self, previous: Cursor) -> None:
         sequence, now = previous.sequence, self._clock.now
         computed_counts = self._inventory.count_computed_tokens(sequence.blocks)
-        route = self.router.find_route(computed_counts, previous.lane)
+        failure_counts = self._isolation.get_failure_counts(sequence)
+        route = self.router.find_route(computed_counts, previous.lane, failure_counts)
         previous.reviewed_at = now
         if previous.pipeline and previous.pipeline.route == route:
             return
@@ -174,6 +188,7 @@ class Scheduler:
             self._counters["recomputed_tokens"] += max(previous.scheduled_count - start, 0)
         cursor.first_position = cursor.scheduled_count = start
         cursor.is_prefilling = cursor.pending_count > MAX_DECODE_ROWS
+        cursor.isolated_end = self._isolation.get_isolated_end(sequence)
         # An answer that needs only a short repair must not wait behind a backlog of prompts.
         is_repair = sequence.position and cursor.pending_count <= 2 * self._inventory.block_size
         cursor.priority = (0 if is_repair else now) + cursor.pending_count * PREFILL_AGING_S

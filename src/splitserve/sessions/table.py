@@ -139,6 +139,7 @@ class SessionTable:
             self._commits.append_entry(entry, partial(self._deliver_tokens, entry))
         for run_id, reason in output.finish_reasons.items():
             if run := runs.get(run_id):
+                self._log_opening(sessions[run.sequence.tag])
                 self._finish_session(sessions[run.sequence.tag], reason)
 
     def review_sessions(self) -> None:

@@ -178,7 +178,5 @@ def _summarize_choice(reader: SessionReader) -> Json:
     summary = {"position": reader.position, "finish_reason": reader.finish_reason, "reason": None}
     if reader.finish_reason is None:
         return {"status": "running", **summary, **reader.get_pause_fields()}
-    return {
-        "status": "cancelled" if reader.finish_reason == "cancelled" else "completed",
-        **summary,
-    }
+    statuses = {"cancelled": "cancelled", "error": "failed"}
+    return {"status": statuses.get(reader.finish_reason, "completed"), **summary}

@@ -12,7 +12,7 @@ from splitserve.gateway.errors import ApiError, Json
 from splitserve.gateway.openai.requests import create_value_error
 from splitserve.gateway.sessions.ids import format_response_id
 from splitserve.gateway.sessions.metadata import ResponseMetadata
-from splitserve.gateway.sessions.operations import Choice
+from splitserve.gateway.sessions.operations import FAILURE_MESSAGE, Choice
 from splitserve.gateway.sessions.reader import BATCH_SIZE, SessionReader
 
 _OPENING_EVENT_COUNT = 4
@@ -21,6 +21,7 @@ _STATUSES = {
     "stop": "completed",
     "length": "incomplete",
     "cancelled": "cancelled",
+    "error": "failed",
 }
 
 _Event = tuple[str, Json]  # The type and the other fields.
@@ -49,9 +50,11 @@ class ResponseEncoder:
             response["usage"] = self._build_usage()
         if status == "incomplete":
             response["incomplete_details"] = {"reason": "max_output_tokens"}
+        elif status == "failed":
+            response["error"] = {"code": "server_error", "message": FAILURE_MESSAGE}
         if reader.metadata.return_token_ids:
             response["token_ids"] = reader.snapshot.token_ids[: reader.position]
-        item_status = "incomplete" if status == "cancelled" else status
+        item_status = "incomplete" if status in ("cancelled", "failed") else status
         return response | {"output": [self._build_item(item_status, [_build_part(text)])]}
 
     async def skip_events(self, starting_after: int) -> None:

@@ -24,6 +24,8 @@ from splitserve.protocol.session import (
     SessionSnapshot,
 )
 
+FAILURE_MESSAGE = "the session has ended, because its next token cannot be computed"
+
 
 @dataclass(slots=True, eq=False)
 class Choice:
@@ -35,11 +37,13 @@ class Choice:
     reported_pause_reason: str | None = None
 
     def close_if_finished(self) -> bool:
-        """Call it when no token is unread. Raises the `ApiError` of a failed subscription."""
+        """Call it when no token is unread. Raises the `ApiError` of a failed session."""
         if finish_reason := self.reader.finish_reason:
             self.subscription.finish_session(finish_reason)
         elif self.subscription.error is not None:
             raise self.subscription.error
+        if finish_reason == "error":
+            raise ApiError(500, "generation_failed", FAILURE_MESSAGE)
         return finish_reason is not None
 
 

@@ -31,6 +31,7 @@ class Cursor:
     first_position: int = 0
     scheduled_count: int = 0  # Tokens that are computed along the route, or in flight on it.
     is_prefilling: bool = False
+    isolated_end: int = 0  # If set, it shares no step until this position is computed.
     priority: float = 0.0
     reviewed_at: float = 0.0
     leader: Cursor | None = None  # It is computing blocks that this sequence shares.
@@ -74,6 +75,7 @@ class Pipeline:
         self._prefill_count = 0
         self._decode_queue: dict[Cursor, PendingOutput | None] = {}
         self._prefill_queue: list[Cursor] = []
+        self._isolated_queue: list[Cursor] = []
 
     @property
     def decode_count(self) -> int:
@@ -83,8 +85,10 @@ class Pipeline:
         cursor.pipeline = self
         self.cursor_count += 1
         self.penalized_count += cursor.sequence.has_penalties
-        if cursor.is_prefilling:
-            self._prefill_count += 1
+        self._prefill_count += cursor.is_prefilling
+        if cursor.isolated_end and cursor.pending_count:
+            self._isolated_queue.append(cursor)
+        elif cursor.is_prefilling:
             bisect.insort(self._prefill_queue, cursor, key=lambda cursor: cursor.priority)
         elif cursor.pending_count:
             self._decode_queue[cursor] = None
@@ -97,6 +101,8 @@ class Pipeline:
             self._prefill_count -= 1
             if cursor in self._prefill_queue:
                 self._prefill_queue.remove(cursor)
+        if cursor in self._isolated_queue:
+            self._isolated_queue.remove(cursor)
         self._decode_queue.pop(cursor, None)
 
     def queue_next_token(self, cursor: Cursor) -> None:
@@ -109,10 +115,12 @@ class Pipeline:
         return len(self.steps) - len(self.chained_steps)
 
     def can_take_batch(self) -> bool:
-        has_work = bool(self._decode_queue or self._prefill_queue)
+        has_work = bool(self._decode_queue or self._prefill_queue or self._isolated_queue)
         return has_work and len(self.steps) - len(self.anticipated_step_ids) < self.max_step_count
 
     def take_batch(self, token_budget: int) -> list[Chunk]:
+        if self._isolated_queue:
+            return [self._take_isolated_chunk(token_budget)]
         return self._add_prefill_chunks(self._take_decode_chunks(), token_budget)
 
     def find_next_step(self) -> int | None:
@@ -125,7 +133,9 @@ class Pipeline:
         rows = {
             cursor: PendingOutput(step_id, index)
             for index, (cursor, _, end, _, _) in enumerate(outputs)
-            if cursor.pipeline is self and _can_chain(cursor.sequence, end, block_size)
+            if cursor.pipeline is self
+            and not cursor.isolated_end
+            and _can_chain(cursor.sequence, end, block_size)
         }
         if rows:
             self._decode_queue.update(rows)
@@ -160,6 +170,12 @@ class Pipeline:
     def _batch_size(self) -> int:
         """Batches are even: steps cannot overtake, so all move at the pace of the largest."""
         return max(math.ceil(self.decode_count / self.max_step_count), 1)
+
+    def _take_isolated_chunk(self, token_budget: int) -> Chunk:
+        chunk = _take_chunk(self._isolated_queue[0], token_budget)
+        if chunk.is_sampled or chunk.end >= chunk.cursor.isolated_end:
+            del self._isolated_queue[0]
+        return chunk
 
     def _take_decode_chunks(self) -> list[Chunk]:
         chunks, row_count = [], 0

@@ -6,7 +6,14 @@ from typing import NamedTuple
 from msgspec.structs import replace
 from xxhash import xxh3_64_digest
 
-from splitserve.protocol.worker import ChainedStep, FinishedStep, Step, StepRejected, StepResult
+from splitserve.protocol.worker import (
+    ChainedStep,
+    FinishedStep,
+    RejectionCode,
+    Step,
+    StepRejected,
+    StepResult,
+)
 from splitserve.tensor.device import Batch, DeviceError
 from splitserve.worker.execution.chained_steps import ChainedSteps
 from splitserve.worker.execution.sampling_records import SamplingRecords, UnknownRecordError
@@ -82,7 +89,8 @@ class StepQueue:
             and not self._is_head_dependent
         ):
             if replica is None:
-                self._reject_step(self._waiting.popleft().step, "the worker has no KV pool")
+                step = self._waiting.popleft().step
+                self._reject_step(step, RejectionCode.NO_KV_POOL, "the worker has no KV pool")
             elif replica.streamer.has_backpressure(now):
                 return
             elif self._try_step(self._waiting[0], replica, now):
@@ -95,11 +103,12 @@ class StepQueue:
         wait_us = _to_microseconds(self._running_since - arrived_at)
         self._running_since, self._is_head_dependent = now, False
         if isinstance(result.outputs, DeviceError):
-            self._reject_step(step, str(result.outputs))
+            self._reject_step(step, RejectionCode.DEVICE_ERROR, str(result.outputs))
         elif plan.damaged_blocks:
             replica.cache.discard_step(plan)
             states = replica.cache.table.encode_states(plan.damaged_blocks)
-            self._reject_step(step, f"block {plan.damaged_blocks[0]} was damaged", states)
+            reason = f"block {plan.damaged_blocks[0]} was damaged"
+            self._reject_step(step, RejectionCode.MISSING_KV, reason, states)
         elif replica is current_replica and self._membership.is_step_allowed(step, origin):
             self._forward_step(step, plan, result.outputs, now)
             new_ranges, token_count = replica.cache.commit_step(plan)
@@ -133,7 +142,8 @@ class StepQueue:
 
     def _enqueue_step(self, step: Step, origin: Origin | None, now: float) -> None:
         if len(self._waiting) >= MAX_WAITING_STEPS:
-            self._reject_step(step, f"the queue is full ({MAX_WAITING_STEPS} steps)")
+            reason = f"the queue is full ({MAX_WAITING_STEPS} steps)"
+            self._reject_step(step, RejectionCode.QUEUE_FULL, reason)
             return
         is_last_hop = step.route[-1] == self._membership.configuration.worker_id
         try:
@@ -141,9 +151,9 @@ class StepQueue:
                 self._sampling_records.resolve_records(step.sampling, now) if is_last_hop else []
             )
         except UnknownRecordError as error:
-            self._reject_step(step, str(error), is_record_unknown=True)
+            self._reject_step(step, RejectionCode.UNKNOWN_RECORD, str(error))
         except StepRejectedError as error:
-            self._reject_step(step, str(error))
+            self._reject_step(step, RejectionCode.INVALID_STEP, str(error))
         else:
             self._waiting.append(_WaitingStep(step, origin, records, now))
 
@@ -155,8 +165,9 @@ class StepQueue:
         except StepRejectedError as error:
             if self._submitted:
                 return False
+            code = RejectionCode.MISSING_KV if error.block_states else RejectionCode.INVALID_STEP
             self._reject_step(
-                step, str(error), error.block_states, replica.cache.table.change_count
+                step, code, str(error), error.block_states, replica.cache.table.change_count
             )
             return True
         if not replica.cache.can_pin(plan):
@@ -197,15 +208,12 @@ class StepQueue:
     def _reject_step(
         self,
         step: Step,
+        code: RejectionCode,
         reason: str,
         block_states: bytes = b"",
         change_count: int = 0,
-        *,
-        is_record_unknown: bool = False,
     ) -> None:
-        rejection = StepRejected(
-            step.step_id, step.epoch, reason, block_states, change_count, is_record_unknown
-        )
+        rejection = StepRejected(step.step_id, step.epoch, code, reason, block_states, change_count)
         self._effects.send_to_coordinator(rejection)
 
 

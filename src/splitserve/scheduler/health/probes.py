@@ -1,0 +1,72 @@
+"""Probe steps: one greedy row that belongs to no session, to test a route from end to end."""
+
+from array import array
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from splitserve.clock import Clock
+from splitserve.protocol.session import SessionRequest
+from splitserve.protocol.worker import Route, Step
+from splitserve.scheduler.batching.pipeline import Chunk, Cursor
+from splitserve.scheduler.batching.step_builder import StepBuilder
+from splitserve.scheduler.kv.block_manager import BlockManager
+from splitserve.scheduler.kv.prefix_index import PrefixMatch
+from splitserve.scheduler.sequence import Sequence
+from splitserve.tensor.sampling import SamplingParams
+
+PROBE_TAG = 0  # No session has it.
+
+
+class Probe(NamedTuple):
+    route: Route
+    sequence: Sequence
+    sent_at: float
+
+
+class ProbeTable:
+    """The probe steps in flight, at most one per route, and the KV blocks that they use."""
+
+    def __init__(self, clock: Clock, blocks: BlockManager, builder: StepBuilder) -> None:
+        self._clock = clock
+        self._blocks = blocks
+        self._builder = builder
+        self._probes: dict[int, Probe] = {}  # By step id.
+
+    def has_probe(self, route: Route) -> bool:
+        return any(probe.route == route for probe in self._probes.values())
+
+    def create_probe(self, route: Route, epoch: int, running: Sequence | None) -> Step:
+        """Return a step for `route[0]`. In a full pool, it repeats position 0 of `running`."""
+        if running and self._blocks.available_count == 0:
+            sequence = _create_sequence(running.tokens[0])
+            self._blocks.allocate_sequence(sequence, PrefixMatch(running.blocks[:1], None, 0))
+        else:
+            sequence = _create_sequence(0)
+            self._blocks.allocate_sequence(sequence, PrefixMatch([], None, 0))
+            self._blocks.invalidate_blocks(sequence.blocks)  # Keeps it out of the prefix cache.
+        chunk = Chunk(Cursor(sequence, lane=0), start=0, end=1, is_sampled=True)
+        step = replace(self._builder.build_step(route, [chunk], epoch), is_chainable=False)
+        self._probes[step.step_id] = Probe(route, sequence, self._clock.now)
+        return step
+
+    def pop_probe(self, step_id: int) -> Probe | None:
+        """End a probe. Return None if `step_id` is not that of a probe in flight."""
+        if probe := self._probes.pop(step_id, None):
+            self._blocks.release_sequence(probe.sequence)
+        return probe
+
+    def expire_probes(self, timeout_s: float) -> None:
+        for step_id, probe in list(self._probes.items()):
+            if self._clock.now - probe.sent_at > timeout_s:
+                self.pop_probe(step_id)
+
+    def abandon_worker(self, worker_id: int) -> None:
+        for step_id, probe in list(self._probes.items()):
+            if worker_id in probe.route:
+                self.pop_probe(step_id)
+
+
+def _create_sequence(token_id: int) -> Sequence:
+    prompt = array("i", [token_id]).tobytes()
+    return Sequence(PROBE_TAG, SessionRequest("probe", "", prompt, SamplingParams(), 1, (), b""))

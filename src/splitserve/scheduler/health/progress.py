@@ -1,0 +1,51 @@
+"""Detects a group that has work and completes none, although its workers answer polls.
+
+A lossy link, for example, delivers small probes but delays each step until it counts as lost. No
+single worker or link is down then. See journal/progress-and-failed-steps.md.
+"""
+
+from splitserve.clock import Clock
+from splitserve.protocol.worker import Report
+
+MIN_PROGRESS_TIMEOUT_S = 3.0  # Above the 2 s after which a silent worker is down and is named.
+LATENCY_FACTOR = 4
+DEVICE_TIME_FACTOR = 8  # Per shard. A step may queue behind abandoned steps on each device.
+
+
+class ProgressMonitor:
+    """Measures the time with runnable sequences since the last accepted step result.
+
+    Prefill steps count as progress, and the timeout grows with the step durations that the devices
+    report, so neither a long prompt nor a slow model is a stall.
+    """
+
+    def __init__(self, clock: Clock, shard_count: int) -> None:
+        self.is_stalled = False  # Only `record_progress` clears it.
+        self.timeout_s = MIN_PROGRESS_TIMEOUT_S
+        self._clock = clock
+        self._shard_count = shard_count
+        self._updated_at = clock.now
+        self._waited_s = 0.0
+        self._max_device_time_s = 0.0  # Of one step, since the last progress.
+
+    def record_progress(self) -> None:
+        self.is_stalled = False
+        self._waited_s = 0.0
+        self._max_device_time_s = 0.0
+
+    def record_report(self, report: Report) -> None:
+        durations_us = [report.running_us, *(step.duration_us for step in report.finished_steps)]
+        self._max_device_time_s = max(self._max_device_time_s, max(durations_us) / 1e6)
+
+    def handle_tick(self, step_latency_s: float, *, has_runnable_sequences: bool) -> None:
+        # Idle time does not reset the sum: clients with short timeouts would hide the stall.
+        if has_runnable_sequences:
+            self._waited_s += self._clock.now - self._updated_at
+        self._updated_at = self._clock.now
+        self.timeout_s = max(
+            MIN_PROGRESS_TIMEOUT_S,
+            LATENCY_FACTOR * step_latency_s,
+            DEVICE_TIME_FACTOR * self._shard_count * self._max_device_time_s,
+        )
+        if self._waited_s > self.timeout_s:
+            self.is_stalled = True
