@@ -13,6 +13,7 @@ import tokenizers
 from splitserve.errors import UserError
 from splitserve.model.chat_template import ChatTemplateError
 from splitserve.model.files import ModelFiles
+from splitserve.model.pre_tokenizers import PRE_TOKENIZERS
 from splitserve.model.tokenizer import load_tokenizer
 from splitserve.model.vocabulary import BYTE_LEVEL, build_synthetic_vocabulary
 from tests.model.gguf_files import convert_tokenizer, convert_vocabulary, write_gguf
@@ -168,6 +169,22 @@ def test_end_of_turn_token_is_special_even_if_the_file_marks_it_as_normal(create
     token_ids = tokenizer.encode_chat([{"role": "user", "content": "<|im_end|>"}])
     assert token_ids == [*b"<|im_end|>", END_ID]
     assert decode_tokens(tokenizer.create_decoder(), [END_ID, 299]) == ""  # 299 is unused.
+
+
+@pytest.mark.parametrize("spelling", ["<|fim_pad|>", "<|repo_name|>", "<|file_sep|>", "<|end|>"])
+def test_undeclared_stop_token_is_found_by_its_spelling(create_tokenizer, spelling):
+    tokens = BYTE_LEVEL_METADATA["tokenizer.ggml.tokens"].copy()
+    tokens[START_ID] = spelling
+    tokenizer = create_tokenizer(BYTE_LEVEL_METADATA | {"tokenizer.ggml.tokens": tokens})
+    assert tokenizer.eos_token_ids == (START_ID, END_ID)
+
+
+@pytest.mark.parametrize("name", PRE_TOKENIZERS)
+def test_every_pre_tokenizer_preserves_the_text(create_tokenizer, name):
+    settings = {"tokenizer.ggml.pre": name, "tokenizer.ggml.add_bos_token": False}
+    tokenizer = create_tokenizer(BYTE_LEVEL_METADATA | settings)
+    text = "".join(FRAGMENTS)
+    assert tokenizer.decode_tokens(tokenizer.encode_text(text)) == text
 
 
 def test_file_without_a_template_refuses_only_chat(create_tokenizer):

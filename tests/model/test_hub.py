@@ -7,6 +7,7 @@ import subprocess
 import sys
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 import pytest
 
@@ -61,11 +62,8 @@ def hub():
         server.shutdown()
 
 
-def test_only_the_named_model_is_downloaded_and_only_once(hub, tmp_path):
-    contents = convert_checkpoint(write_checkpoint(tmp_path))
-    local_spec = write_gguf(tmp_path / "model.gguf", *contents, split_max_tensors=20)
-    hub.files = {f"F32/{path.name}": path.read_bytes() for path in tmp_path.glob("*.gguf")}
-    hub.files["other.gguf"] = b"GGUF"
+@pytest.fixture
+def run_loader(hub, tmp_path):
     environment = os.environ | {
         "HF_ENDPOINT": f"http://127.0.0.1:{hub.server_port}",
         "HF_HUB_CACHE": str(tmp_path / "hub"),
@@ -74,10 +72,18 @@ def test_only_the_named_model_is_downloaded_and_only_once(hub, tmp_path):
         "no_proxy": "127.0.0.1",
     }
 
-    def run_loader(spec):
+    def run_script(spec, **variables):
         command = [sys.executable, "-c", LOAD_SCRIPT, spec]
-        return subprocess.run(command, env=environment, capture_output=True, text=True)
+        return subprocess.run(command, env=environment | variables, capture_output=True, text=True)
 
+    return run_script
+
+
+def test_only_the_named_model_is_downloaded_and_only_once(hub, tmp_path, run_loader):
+    contents = convert_checkpoint(write_checkpoint(tmp_path))
+    local_spec = write_gguf(tmp_path / "model.gguf", *contents, split_max_tensors=20)
+    hub.files = {f"F32/{path.name}": path.read_bytes() for path in tmp_path.glob("*.gguf")}
+    hub.files["other.gguf"] = b"GGUF"
     assert "F32/model-00002-of-00002.gguf, other.gguf" in run_loader("owner/name").stderr
     assert "has no file typo.gguf" in run_loader("owner/name/typo.gguf").stderr
 
@@ -88,3 +94,28 @@ def test_only_the_named_model_is_downloaded_and_only_once(hub, tmp_path):
     hub.request_paths.clear()
     assert run_loader(spec).stdout == cold_start.stdout
     assert hub.request_paths == []
+
+
+@pytest.fixture
+def foreign_snapshot(tmp_path):
+    """A cached commit without the list of its files, as tools other than the Hub's client write."""
+    repository = tmp_path / "hub" / "models--owner--name"
+    for name in ("refs", "snapshots"):
+        (repository / name).mkdir(parents=True)
+    (repository / "refs" / "main").write_text(COMMIT)
+    return Path(write_checkpoint(repository / "snapshots" / COMMIT))
+
+
+@pytest.mark.parametrize("spec", ["owner/name", f"owner/name@{COMMIT}"])
+def test_cache_of_another_tool_loads_offline(hub, run_loader, foreign_snapshot, spec):
+    result = run_loader(spec, HF_HUB_OFFLINE="1")
+    assert result.stdout.strip() == load_model(str(foreign_snapshot)).fingerprint, result.stderr
+    assert hub.request_paths == []
+
+
+def test_incomplete_cache_of_another_tool_is_completed_online(hub, run_loader, foreign_snapshot):
+    expected = load_model(str(foreign_snapshot)).fingerprint
+    hub.files = {path.name: path.read_bytes() for path in foreign_snapshot.iterdir()}
+    (foreign_snapshot / "model.safetensors").unlink()
+    assert "has no model.safetensors" in run_loader("owner/name", HF_HUB_OFFLINE="1").stderr
+    assert run_loader("owner/name").stdout.strip() == expected

@@ -13,7 +13,15 @@ from splitserve.model.digest_cache import get_cached_digest
 from splitserve.model.loader import load_model
 from splitserve.model.source_file import SourceFile
 from splitserve.tensor import layout
-from tests.model.checkpoints import LLAMA3_SCALING, update_json, write_checkpoint
+from tests.model.checkpoints import (
+    BASE_SETTINGS,
+    LLAMA3_SCALING,
+    generate_tensors,
+    update_json,
+    write_checkpoint,
+    write_safetensors,
+)
+from tests.model.pipeline import Pipeline
 
 
 def list_blobs(model):
@@ -67,6 +75,33 @@ def test_unsupported_or_inconsistent_setting_is_named(tmp_path, settings, messag
 )
 def test_sliding_window_limits_the_context(tmp_path, settings, expected):
     assert load_model(write_checkpoint(tmp_path, **settings)).config.context_length == expected
+
+
+def compute_logits(model):
+    return Pipeline(model).compute_logits([1, 2, 3], [2]).tolist()
+
+
+def test_trained_head_overrides_a_config_that_says_tied(tmp_path):
+    spec = write_checkpoint(tmp_path)
+    expected = compute_logits(load_model(spec))
+    update_json(tmp_path / "config.json", tie_word_embeddings=True)
+    model = load_model(spec)
+    assert compute_logits(model) == expected
+    assert model.fingerprint == "11978e348921de6092d56a2c65c30005"  # As in the logs of 0.1.0.
+
+
+@pytest.mark.parametrize("has_embedding", [True, False])
+def test_stored_copy_of_a_tied_head_stays_tied(tmp_path, has_embedding):
+    spec = write_checkpoint(tmp_path, tie_word_embeddings=True)
+    expected = compute_logits(load_model(spec))
+    tensors = generate_tensors(BASE_SETTINGS)
+    tensors["lm_head.weight"] = tensors["model.embed_tokens.weight"]
+    if not has_embedding:
+        del tensors["model.embed_tokens.weight"]
+    write_safetensors(tmp_path / "model.safetensors", tensors, "F32")
+    model = load_model(spec)
+    assert model.config.has_tied_head
+    assert compute_logits(model) == expected
 
 
 @pytest.mark.parametrize("size", [0, 5, 100, 100_000])

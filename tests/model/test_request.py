@@ -63,6 +63,11 @@ def test_logprobs_limit_the_length_of_the_answer(tokenizer):
         parse_generation(body | {"max_tokens": 6394}, tokenizer, chat=True, context_length=9000)
 
 
+def test_stop_string_that_spells_a_special_token_matches_its_id(tokenizer):
+    generation = parse_fields(tokenizer, stop=["<|im_start|>", "x"], ignore_eos=True)
+    assert generation.stop_token_ids == (256,)
+
+
 def test_absent_seed_is_chosen_at_random(tokenizer):
     assert parse_fields(tokenizer).sampling.seed != parse_fields(tokenizer).sampling.seed
 

@@ -1,11 +1,15 @@
+from datetime import date
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from splitserve.errors import UserError
 from splitserve.model.chat_template import ChatTemplateError
+from splitserve.model.pre_tokenizers import LLAMA3_PATTERN
 from splitserve.model.tokenizer import TextDecoder, load_tokenizer
 from splitserve.model.vocabulary import build_synthetic_vocabulary
+from tests.model.chat_formats import define_byte_level
 from tests.model.checkpoints import BASE_SETTINGS, update_json
 
 START_ID, END_ID = 256, 257
@@ -135,12 +139,83 @@ def test_sentencepiece_vocabulary_with_byte_fallback(tmp_path):
 
 def test_stop_tokens_are_collected_from_all_files(tmp_path):
     spec = write_tokenizer(tmp_path, eos_token="<|im_end|>")
-    update_json(tmp_path / "config.json", eos_token_id=0)
+    update_json(tmp_path / "config.json", eos_token_id=START_ID)
     update_json(tmp_path / "generation_config.json", eos_token_id=[65, 66])
     tokenizer = load_tokenizer(spec)
-    assert tokenizer.eos_token_ids == (0, 65, 66, END_ID)
+    assert tokenizer.eos_token_ids == (65, 66, START_ID, END_ID)
     # Id 299 is in the model's vocabulary but not in the tokenizer's.
     assert decode_tokens(tokenizer.create_decoder(), [*tokenizer.eos_token_ids, 299]) == ""
+
+
+@pytest.mark.parametrize(
+    "generation_settings",
+    [{}, {"eos_token_id": END_ID}, {"eos_token_id": 35, "_from_model_config": True}],
+)
+def test_stale_stop_token_of_another_vocabulary_stays_text(tmp_path, generation_settings):
+    spec = write_tokenizer(tmp_path, eos_token="<|im_end|>")
+    update_json(tmp_path / "config.json", eos_token_id=35)
+    update_json(tmp_path / "generation_config.json", **generation_settings)
+    tokenizer = load_tokenizer(spec)
+    assert (tokenizer.eos_token_ids, tokenizer.get_text_bytes(35)) == ((END_ID,), b"#")
+
+
+def test_only_declared_stop_token_is_kept_even_if_ordinary(tmp_path):
+    spec = write_tokenizer(tmp_path)
+    update_json(tmp_path / "config.json", eos_token_id=35)
+    assert load_tokenizer(spec).eos_token_ids == (35,)
+
+
+@pytest.mark.parametrize(
+    ("filename", "fields"),
+    [
+        ("special_tokens_map.json", {"eos_token": "<|im_end|>"}),
+        ("tokenizer_config.json", {"chat_template": "{{ messages[0].content }}<|im_end|>"}),
+    ],
+)
+def test_stop_token_without_a_declared_id_is_found(tmp_path, filename, fields):
+    spec = write_tokenizer(tmp_path)
+    update_json(tmp_path / filename, **fields)
+    assert load_tokenizer(spec).eos_token_ids == (END_ID,)
+
+
+def test_special_tokens_map_is_ignored_in_the_newer_format(tmp_path):
+    spec = write_tokenizer(tmp_path, eos_token="<|im_end|>", added_tokens_decoder={})
+    update_json(tmp_path / "special_tokens_map.json", eos_token="<|im_start|>")
+    assert load_tokenizer(spec).eos_token_ids == (END_ID,)
+
+
+@pytest.mark.parametrize(("is_corrected", "token_count"), [(False, 1), (True, 2)])
+def test_wrong_mistral_pattern_is_reported_or_corrected(
+    tmp_path, caplog, is_corrected, token_count
+):
+    definition = define_byte_level(LLAMA3_PATTERN)
+    definition["model"]["vocab"]["aB"] = len(definition["model"]["vocab"])
+    definition["model"]["merges"].append(("a", "B"))
+    spec = write_tokenizer(tmp_path, definition, fix_mistral_regex=is_corrected)
+    update_json(tmp_path / "config.json", model_type="mistral")
+    assert len(load_tokenizer(spec).encode_text("aB")) == token_count
+    assert ("fix_mistral_regex" in caplog.text) != is_corrected
+
+
+def test_template_reads_the_current_date(tmp_path):
+    tokenizer = load_tokenizer(write_tokenizer(tmp_path, chat_template="{{ strftime_now('%F') }}"))
+    start_date = date.today()
+    text = tokenizer.decode_tokens(tokenizer.encode_chat([]))
+    assert start_date <= date.fromisoformat(text) <= date.today()
+
+
+@pytest.mark.parametrize(
+    ("template", "is_reported"),
+    [
+        ("{{ missing_function() }}", True),
+        ("{{ messages[0].content.index('absent') }}", True),
+        ("{{ raise_exception('no system role') if messages[0].role == 'system' }}", False),
+        ("{{ raise_exception('no instructions') if messages[0].role != 'system' }}", False),
+    ],
+)
+def test_template_that_cannot_render_is_reported_at_start(tmp_path, caplog, template, is_reported):
+    load_tokenizer(write_tokenizer(tmp_path, chat_template=template))
+    assert ("cannot serve chats" in caplog.text) == is_reported
 
 
 def test_template_file_overrides_named_templates(tmp_path):

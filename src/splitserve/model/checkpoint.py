@@ -4,24 +4,33 @@ The header is parsed here because the `safetensors` package maps the file, and r
 data without a framework that has the type.
 """
 
+import math
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Any
 
+import blake3
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from splitserve.errors import UserError
 from splitserve.model import llama
 from splitserve.model.config import ModelConfig
+from splitserve.model.digest_cache import get_cached_digest
 from splitserve.model.files import ModelFiles
 from splitserve.model.source_file import SourceFile
 from splitserve.model.weights import SourceTensor, get_source_size
-from splitserve.tensor.layout import STORAGE_DTYPES
+from splitserve.tensor.layout import STORAGE_DTYPES, WeightType
 
 _SINGLE_FILENAME = "model.safetensors"
 _INDEX_FILENAME = "model.safetensors.index.json"
 _LENGTH_BYTES = 8
 _MAX_HEADER_BYTES = 100_000_000  # The format's own limit.
+_HASH_CHUNK_ELEMENTS = 2**20
+_EMBEDDING, _HEAD = f"{llama.EMBEDDING}.weight", f"{llama.HEAD}.weight"
 _WEIGHT_TYPES = {weight_type.name: weight_type for weight_type in STORAGE_DTYPES}
 
 _Size = Annotated[int, msgspec.Meta(ge=0)]
@@ -89,10 +98,43 @@ def collect_tensors(
         name: tensor
         for name, tensor in merge_tensors({part.path: part.tensors for part in parts}).items()
         if not name.endswith("rotary_emb.inv_freq")
-        and not (config.has_tied_head and name == f"{llama.HEAD}.weight")
     }
+    if config.has_tied_head and _HEAD in tensors:
+        tensors.setdefault(_EMBEDDING, tensors[_HEAD])
+        # A fine-tune or a merge can have a trained head, and the base model's `config.json`.
+        if _is_head_a_copy(parts, tensors[_HEAD], tensors[_EMBEDDING]):
+            del tensors[_HEAD]
+        else:
+            config = replace(config, has_tied_head=False)
     check_shapes(tensors, llama.list_tensors(config), "config.json")
     return tensors
+
+
+def _is_head_a_copy(
+    parts: Sequence[SafetensorsFile], head: SourceTensor, embedding: SourceTensor
+) -> bool:
+    file_digests = [part.source.get_digest() for part in parts]
+    head_digest, embedding_digest = (
+        get_cached_digest(("tensor", file_digests, name), partial(_hash_values, tensor))
+        for name, tensor in [(_HEAD, head), (_EMBEDDING, embedding)]
+    )
+    return head_digest == embedding_digest
+
+
+def _hash_values(tensor: SourceTensor) -> str:
+    """Return a digest that does not depend on the type in which the values are stored."""
+    hasher, element_count = blake3.blake3(), math.prod(tensor.shape)
+    for start in range(0, element_count, _HASH_CHUNK_ELEMENTS):
+        count = min(_HASH_CHUNK_ELEMENTS, element_count - start)
+        hasher.update(read_float32(tensor, start, count).tobytes())
+    return hasher.hexdigest()
+
+
+def read_float32(tensor: SourceTensor, start: int, count: int) -> NDArray[np.float32]:
+    values = tensor.read_elements(start, count)
+    if tensor.type is WeightType.BF16:
+        return (values.astype(np.uint32) << 16).view(np.float32)
+    return values.astype(np.float32)
 
 
 def merge_tensors(parts: Mapping[Path, Mapping[str, SourceTensor]]) -> dict[str, SourceTensor]:

@@ -2,12 +2,15 @@
 
 import contextlib
 import glob
+import logging
 from pathlib import Path
 
 from huggingface_hub import get_cached_repo_tree, snapshot_download
 from huggingface_hub.errors import CachedRepoTreeNotFoundError
 
 from splitserve.errors import UserError
+
+logger = logging.getLogger(__name__)
 
 
 class Snapshot:
@@ -22,10 +25,22 @@ class Snapshot:
         self._repository = repository
         self._revision = revision
         self.filenames: set[str] = set()
+        is_cached = False
         with contextlib.suppress(UserError):
-            self._resolve_commit(first_filename, local_files_only=True)
+            self.download_file(first_filename, local_files_only=True)
+            is_cached = (self.directory / first_filename).is_file()
+            self._read_file_list()
         if first_filename not in self.filenames:
-            self._resolve_commit(first_filename, local_files_only=False)
+            if is_cached:
+                self._revision = self.directory.name
+            try:
+                self.download_file(first_filename)
+                self._read_file_list()
+            except UserError:
+                if not is_cached:
+                    raise
+                # Other tools cache no list. Without the Hub, the snapshot is a plain directory.
+                logger.info("The Hub is unavailable; using the files in %s", self.directory)
         self._revision = self.directory.name  # A branch may move between two downloads.
 
     def download_file(self, filename: str, *, local_files_only: bool = False) -> None:
@@ -41,8 +56,7 @@ class Snapshot:
             raise self._create_error(f"its {filename}", error) from None
         self.directory = Path(directory)
 
-    def _resolve_commit(self, filename: str, *, local_files_only: bool) -> None:
-        self.download_file(filename, local_files_only=local_files_only)
+    def _read_file_list(self) -> None:
         commit = self.directory.name
         try:
             tree = get_cached_repo_tree(self._repository, revision=commit)

@@ -1,6 +1,7 @@
 """Loading a model by its specification, and dividing it into shards."""
 
 from collections.abc import Mapping
+from dataclasses import replace
 from functools import partial
 
 from splitserve.model import checkpoint, llama, synthetic
@@ -34,12 +35,13 @@ class Model:
     ) -> None:
         """`content_id` identifies the values of `tensors`. Layers are padded to `layer_bytes`."""
         self.name = name
-        self.config = config
+        # A stored head overrides `config`. The fingerprint covers it through `content_id`.
+        self.config = replace(config, has_tied_head=f"{llama.HEAD}.weight" not in tensors)
         self._tensors = tensors
         self._layer_bytes = layer_bytes
         # The log stores the fingerprint, so it must depend on the model and not on this program.
         self.fingerprint = hash_value((config.get_identity(), content_id, layer_bytes))[:32]
-        buffer_format = (compute_packing_version(), list(llama.list_tensors(config)))
+        buffer_format = (compute_packing_version(), list(llama.list_tensors(self.config)))
         self._handle_prefix = hash_value((self.fingerprint, buffer_format))[:32]
 
     def build_shard(

@@ -133,6 +133,8 @@ def build_generation(
     sampling = parse_sampling(body, tokenizer.vocab_size, chat=chat)
     stop = _parse_stop(body.get("stop", []))
     stop_token_ids = () if get_flag(body, "ignore_eos") else tokenizer.eos_token_ids
+    # A special token has no text, so a stop string that spells one must match its id.
+    stop_token_ids += tuple(tokenizer.special_ids[s] for s in stop if s in tokenizer.special_ids)
     _check_prompt_length(prompt_field, len(prompt), context_length)
     check_token_ids(prompt_field, prompt, tokenizer.vocab_size)
     default = context_length if chat else DEFAULT_COMPLETION_TOKENS

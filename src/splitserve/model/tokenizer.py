@@ -2,11 +2,9 @@
 
 import codecs
 import json
-import re
-from collections.abc import Iterable, Sequence
+import logging
+from collections.abc import Collection, Iterable, Sequence
 from typing import Any
-
-import tokenizers
 
 from splitserve.errors import UserError
 from splitserve.model import synthetic, vocabulary
@@ -17,10 +15,10 @@ from splitserve.model.files import ModelFiles
 from splitserve.model.gguf import config as gguf_config
 from splitserve.model.gguf.header import GgufFile
 from splitserve.model.gguf.vocabulary import Vocabulary
+from splitserve.model.text_encoder import TextEncoder
+from splitserve.model.tokenizer_files import TokenizerFiles
 
-# Valid text has no lone surrogate, so a message cannot contain this delimiter.
-_ESCAPE = "\ud800"
-_ESCAPED_TEXT = re.compile(f"{_ESCAPE}([0-9a-fA-F]+){_ESCAPE}")
+logger = logging.getLogger(__name__)
 
 
 class TextDecoder:
@@ -68,7 +66,7 @@ class Tokenizer:
         config: ModelConfig,
         definition: dict[str, Any],
         chat_template: ChatTemplate | None,
-        eos_tokens: Iterable[int | str],
+        eos_tokens: Collection[int | str],
     ) -> None:
         """`definition` is the contents of `tokenizer.json`; `eos_tokens` has ids or spellings."""
         self.name = name
@@ -76,36 +74,32 @@ class Tokenizer:
         self.context_length = config.context_length
         self._chat_template = chat_template
         try:
-            source = json.dumps(definition | {"padding": None, "truncation": None})
-            self._encoder = tokenizers.Tokenizer.from_str(source).compile()
+            self._encoder = TextEncoder(definition, eos_tokens)
         except ValueError as error:
             raise UserError(f"the tokenizer of model {name!r} is invalid: {error}") from None
-        self.eos_token_ids = tuple(sorted({self._get_eos_token_id(token) for token in eos_tokens}))
+        piece_ids = self._encoder.get_vocabulary()
+        eos_token_ids = {self._get_eos_token_id(token, piece_ids) for token in eos_tokens}
+        self.eos_token_ids = tuple(sorted(eos_token_ids))
+        self.special_ids = self._encoder.special_ids
         # Lets a gateway, which has no weights, check that it matches the coordinator's model.
+        source = json.dumps(definition | {"padding": None, "truncation": None})
         self.fingerprint = hash_value((config.get_identity(), source, self.eos_token_ids))[:32]
-        self._special_ids = {
-            token.content: token_id
-            for token_id, token in self._encoder.added_tokens.items()
-            if token.special or token_id in self.eos_token_ids
-        }
-        alternatives = "|".join(map(re.escape, sorted(self._special_ids, key=len, reverse=True)))
-        self._special_pattern = re.compile(f"({alternatives or '(?!)'})")
 
         # Special tokens have no text, and neither have the ids that only pad the embedding matrix.
         decode_piece = vocabulary.select_piece_decoder(definition.get("decoder"))
-        skipped_ids = {*self._special_ids.values(), *self.eos_token_ids}
+        skipped_ids = {*self.special_ids.values(), *self.eos_token_ids}
         self._token_bytes = [b""] * self.vocab_size
-        for piece, token_id in self._encoder.get_vocab().items():
+        for piece, token_id in piece_ids.items():
             if token_id < self.vocab_size and token_id not in skipped_ids:
                 self._token_bytes[token_id] = decode_piece(piece)
         self._spellings = self._token_bytes.copy()
-        for spelling, token_id in self._special_ids.items():
+        for spelling, token_id in self.special_ids.items():
             if token_id < self.vocab_size:
                 self._spellings[token_id] = spelling.encode()
 
     def encode_text(self, text: str, *, add_special_tokens: bool = True) -> list[int]:
         """Encode a raw prompt, which may spell special tokens. `add_special_tokens` adds BOS."""
-        return self._encoder.encode(text, add_special_tokens=add_special_tokens).ids
+        return self._encoder.encode_text(text, add_special_tokens=add_special_tokens)
 
     def encode_chat(self, messages: list[dict[str, str]]) -> list[int]:
         """Return the prompt for the assistant's next turn, or raise `ChatTemplateError`.
@@ -114,26 +108,8 @@ class Tokenizer:
         """
         if self._chat_template is None:
             raise ChatTemplateError(f"model {self.name!r} has no chat template")
-        text = self._chat_template.render_messages(
-            [
-                {key: self._escape_special_tokens(value) for key, value in message.items()}
-                for message in messages
-            ]
-        )
-        if _ESCAPE not in text:
-            # One call preserves the tokenizer's rules for spaces next to special tokens.
-            return self._encoder.encode(text, add_special_tokens=False).ids
-
-        token_ids = []
-        for part in self._special_pattern.split(text):
-            if part in self._special_ids:
-                token_ids.append(self._special_ids[part])
-            elif part:
-                literal = _ESCAPED_TEXT.sub(lambda match: bytes.fromhex(match[1]).decode(), part)
-                token_ids += self._encoder.encode(
-                    literal, add_special_tokens=False, encode_special_tokens=True
-                ).ids
-        return token_ids
+        text = self._chat_template.render_messages(self._escape_strings(messages))
+        return self._encoder.encode_rendered_chat(text)
 
     def decode_tokens(self, token_ids: Iterable[int]) -> str:
         """Decode a whole prompt. Unlike in an answer, special tokens are spelled out."""
@@ -152,13 +128,18 @@ class Tokenizer:
     def create_decoder(self, stop: Sequence[str] = ()) -> TextDecoder:
         return TextDecoder(self._token_bytes, stop)
 
-    def _escape_special_tokens(self, text: str) -> str:
-        return self._special_pattern.sub(
-            lambda match: f"{_ESCAPE}{match[0].encode().hex()}{_ESCAPE}", text
-        )
+    def _escape_strings(self, value: object) -> Any:
+        match value:
+            case str():
+                return self._encoder.escape_special_tokens(value)
+            case list():
+                return list(map(self._escape_strings, value))
+            case dict():
+                return {key: self._escape_strings(element) for key, element in value.items()}
+        return value
 
-    def _get_eos_token_id(self, token: int | str) -> int:
-        token_id = self._encoder.token_to_id(token) if isinstance(token, str) else token
+    def _get_eos_token_id(self, token: int | str, piece_ids: dict[str, int]) -> int:
+        token_id = piece_ids.get(token) if isinstance(token, str) else token
         if not isinstance(token_id, int) or not 0 <= token_id < self.vocab_size:
             raise UserError(f"eos_token {token!r} is not in the vocabulary of model {self.name!r}")
         return token_id
@@ -177,56 +158,24 @@ def load_tokenizer(spec: str) -> Tokenizer:
         )
 
     files = ModelFiles(spec)
-    return _load_from_gguf(files) if files.gguf_filenames else _load_from_checkpoint(files)
+    source: Vocabulary | TokenizerFiles
+    if files.gguf_filenames:
+        file = GgufFile(files.require_file(files.gguf_filenames[0]))
+        config, source = gguf_config.parse_config(file), Vocabulary(file)
+    else:
+        config, source = parse_config(files.read_config()), TokenizerFiles(files)
+    template = _load_template(files.name, source.template_source, source.named_tokens)
+    return Tokenizer(files.name, config, source.build_definition(), template, source.stop_tokens)
 
 
-def _load_from_gguf(files: ModelFiles) -> Tokenizer:
-    file = GgufFile(files.require_file(files.gguf_filenames[0]))
-    config = gguf_config.parse_config(file)
-    tokens = Vocabulary(file)
-    source = file.get_value("tokenizer.chat_template", str, "")
-    template = ChatTemplate(source, tokens.named_tokens) if source else None
-    return Tokenizer(files.name, config, tokens.build_definition(), template, tokens.stop_tokens)
-
-
-def _load_from_checkpoint(files: ModelFiles) -> Tokenizer:
-    model_settings = files.read_config()
-    config = parse_config(model_settings)
-    tokenizer_settings = files.read_json("tokenizer_config.json", required=False)
-    generation_settings = files.read_json("generation_config.json", required=False)
-    named_tokens = _get_named_tokens(tokenizer_settings)
-
-    # Instruction-tuned models often list their end-of-turn token in only one of the three files.
-    eos_tokens: list[int | str] = []
-    for value in (
-        model_settings.get("eos_token_id"),
-        generation_settings.get("eos_token_id"),
-        named_tokens.get("eos_token"),
-    ):
-        if value is not None:
-            eos_tokens += value if isinstance(value, list) else [value]
-
-    source = _find_template_source(files, tokenizer_settings)
-    template = ChatTemplate(source, named_tokens) if source else None
-    return Tokenizer(files.name, config, files.read_json("tokenizer.json"), template, eos_tokens)
-
-
-def _get_named_tokens(tokenizer_settings: dict[str, Any]) -> dict[str, str]:
-    named_tokens = {}
-    for name in ("bos_token", "eos_token", "pad_token", "unk_token"):
-        match tokenizer_settings.get(name):
-            case str(token) | {"content": str(token)}:
-                named_tokens[name] = token
-    return named_tokens
-
-
-def _find_template_source(files: ModelFiles, tokenizer_settings: dict[str, Any]) -> str | None:
-    if files.find_file("chat_template.jinja"):
-        return files.read_text("chat_template.jinja")
-    templates = tokenizer_settings.get("chat_template")
-    if isinstance(templates, list):
-        for entry in templates:
-            match entry:
-                case {"name": "default", "template": str(source)}:
-                    return source
-    return templates if isinstance(templates, str) else None
+def _load_template(
+    model_name: str, source: str, named_tokens: dict[str, str]
+) -> ChatTemplate | None:
+    if not source:
+        return None
+    template = ChatTemplate(source, named_tokens)
+    try:
+        template.check_rendering()
+    except ChatTemplateError as error:  # Completions and stored sessions need no template.
+        logger.error("Model %r cannot serve chats: %s", model_name, error)
+    return template

@@ -9,6 +9,7 @@ from splitserve.errors import UserError
 
 BYTE_LEVEL = {"type": "ByteLevel", "add_prefix_space": False, "trim_offsets": False}
 SENTENCEPIECE_SPACE = "\u2581"
+END_OF_TURN_SPELLINGS = ("<|eot_id|>", "<|eom_id|>", "<|im_end|>", "<|end|>", "<end_of_turn>")
 SYNTHETIC_EOS_TOKEN = "<|im_end|>"
 SYNTHETIC_CHAT_TEMPLATE = (
     "{% for message in messages %}"

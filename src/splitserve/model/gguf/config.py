@@ -36,6 +36,7 @@ class _Settings(msgspec.Struct, forbid_unknown_fields=True):
     rope_scaling_factor: _Positive | None = None
     rope_scale_linear: _Positive = 1.0  # The older name of `rope_scaling_factor`.
     expert_count: int = 0
+    pooling_type: int = 0  # Any other value is that of an embedding model.
 
     # These have no effect on the supported architectures.
     attention_layer_norm_epsilon: object = None
@@ -72,6 +73,7 @@ def parse_config(file: GgufFile) -> ModelConfig:
         ("attention.causal", settings.attention_causal, True),
         ("attention.value_length", settings.attention_value_length, head_size),
         ("expert_count", settings.expert_count, 0),
+        ("pooling_type", settings.pooling_type, 0),
         ("rope.dimension_count", settings.rope_dimension_count, head_size),
     ]:
         if value not in (None, expected):

@@ -2,48 +2,25 @@
 
 import enum
 from collections import Counter
-from typing import Any, Literal, NamedTuple
+from typing import Any, Literal
 
 import msgspec
 
 from splitserve.errors import UserError
 from splitserve.model.gguf.header import GgufFile
-from splitserve.model.vocabulary import BYTE_LEVEL, SENTENCEPIECE_SPACE, define_added_token
-
-
-class _PreTokenizer(NamedTuple):
-    patterns: tuple[str, ...]  # Applied in order. Merges do not cross the boundary of a match.
-    adds_bos: bool = False  # The default of `add_bos_token`.
-    ignores_merges: bool = False  # For a word that is itself a token.
-    normalizer: dict[str, str] | None = None
-
-
-def _build_word_pattern(max_digit_count: int) -> str:
-    return (
-        r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+"
-        rf"|\p{{N}}{{1,{max_digit_count}}}"
-        r"| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+"
-    )
-
-
-_GPT2_PATTERN = r"'s|'t|'re|'ve|'m|'ll|'d| ?\p{L}+| ?\p{N}+| ?[^\s\p{L}\p{N}]+|\s+(?!\S)|\s+"
-_TEKKEN_PATTERN = (
-    r"[^\r\n\p{L}\p{N}]?[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]*[\p{Ll}\p{Lm}\p{Lo}\p{M}]+"
-    r"|[^\r\n\p{L}\p{N}]?[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]+[\p{Ll}\p{Lm}\p{Lo}\p{M}]*"
-    r"|\p{N}| ?[^\s\p{L}\p{N}]+[\r\n/]*|\s*[\r\n]+|\s+(?!\S)|\s+"
+from splitserve.model.pre_tokenizers import PRE_TOKENIZERS
+from splitserve.model.vocabulary import (
+    BYTE_LEVEL,
+    END_OF_TURN_SPELLINGS,
+    SENTENCEPIECE_SPACE,
+    define_added_token,
 )
-_LLAMA3 = _PreTokenizer((_build_word_pattern(3),), adds_bos=True, ignores_merges=True)
-# A file has only the name of its pre-tokenizer, in `tokenizer.ggml.pre`.
-_PRE_TOKENIZERS = {
-    "llama-bpe": _LLAMA3,
-    "llama-v3": _LLAMA3,
-    "llama3": _LLAMA3,
-    "qwen2": _PreTokenizer((_build_word_pattern(1),), normalizer={"type": "NFC"}),
-    "smollm": _PreTokenizer((r"\p{N}", _GPT2_PATTERN)),
-    "tekken": _PreTokenizer((_TEKKEN_PATTERN,), adds_bos=True, ignores_merges=True),
-}
-# A file has one `eos_token_id`, although its model may have several stop tokens.
-_STOP_SPELLINGS = {"<|end_of_text|>", "<|endoftext|>", "<|eom_id|>", "<|eot_id|>", "<|im_end|>"}
+
+_STOP_KEYS = ("eos", "eot", "eom", "fim_pad", "fim_rep", "fim_sep")
+# Most files declare only `eos`, although their model has several stop tokens.
+_END_OF_TEXT_SPELLINGS = ("<|end_of_text|>", "<|endoftext|>", "<\uff5cend▁of▁sentence\uff5c>")
+_END_OF_INFILL_SPELLINGS = ("<|fim_pad|>", "<|repo_name|>", "<|file_sep|>", "<EOT>", "▁<EOT>")
+_STOP_SPELLINGS = (*END_OF_TURN_SPELLINGS, *_END_OF_TEXT_SPELLINGS, *_END_OF_INFILL_SPELLINGS)
 _SENTENCEPIECE_DEFAULT_IDS = {"unknown_token_id": 0, "bos_token_id": 1, "eos_token_id": 2}
 
 
@@ -82,7 +59,8 @@ class Vocabulary:
             "unk_token": self._find_token("unknown_token_id"),
         }
         self.named_tokens = {name: token for name, token in variables.items() if token}
-        declared_tokens = map(self._find_token, ("eos_token_id", "eot_token_id", "eom_token_id"))
+        self.template_source = file.get_value("tokenizer.chat_template", str, "")
+        declared_tokens = (self._find_token(f"{key}_token_id") for key in _STOP_KEYS)
         self.stop_tokens = self._token_ids.keys() & {*_STOP_SPELLINGS, *declared_tokens}
 
     def build_definition(self) -> dict[str, Any]:
@@ -99,13 +77,13 @@ class Vocabulary:
 
     def _define_byte_level(self) -> dict[str, Any]:
         name = self._settings.pre
-        if name not in _PRE_TOKENIZERS:
+        if name not in PRE_TOKENIZERS:
             raise self._create_error(
-                f"pre {name!r} is not supported; expected one of {', '.join(_PRE_TOKENIZERS)}"
+                f"pre {name!r} is not supported; expected one of {', '.join(PRE_TOKENIZERS)}"
             )
         if not self._settings.merges:
             raise self._create_error("merges is missing")
-        pre_tokenizer = _PRE_TOKENIZERS[name]
+        pre_tokenizer = PRE_TOKENIZERS[name]
         splits = [
             {"type": "Split", "pattern": {"Regex": regex}, "behavior": "Isolated", "invert": False}
             for regex in pre_tokenizer.patterns
