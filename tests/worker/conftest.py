@@ -22,7 +22,7 @@ async def start_worker(tmp_path):
         device, store = CpuDevice(32 * 2**20, 1), BlobStore(directory, 2**30)
         checkpoint_store = CheckpointStore(directory)
         checkpointer = Checkpointer(checkpoint_store, is_enabled=has_checkpoints)
-        server = WorkerServer(device, store, checkpointer, credentials.get("worker"), None)
+        server = WorkerServer(device, store, checkpointer, credentials.get("worker"))
         listener = await server.listen("127.0.0.1", 0)
         tasks.append(asyncio.create_task(server.serve_forever(listener)))
         address = f"127.0.0.1:{listener.sockets[0].getsockname()[1]}"

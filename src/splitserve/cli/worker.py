@@ -67,14 +67,17 @@ def run_worker(
     """Run a worker. A coordinator gives it a shard."""
     from splitserve.worker.checkpoint.checkpointer import Checkpointer
     from splitserve.worker.checkpoint.file import CheckpointStore
-    from splitserve.worker.execution.step_time import parse_step_time
+    from splitserve.worker.execution.device_thread import DeviceThread, RunnerFactory
+    from splitserve.worker.execution.step_time import StepTimeEmulator, parse_step_time
     from splitserve.worker.server import WorkerServer, serve_worker
     from splitserve.worker.weights.blob_store import BlobStore
 
     loaded_credentials = load_credentials(credentials)
     require_credentials(host, loaded_credentials)
     memory_limit = _get_default_memory_limit() if memory is None else parse_size(memory)
-    emulated_time = None if step_time is None else parse_step_time(step_time)
+    create_runner: RunnerFactory = DeviceThread
+    if step_time is not None:
+        create_runner = partial(StepTimeEmulator, parse_step_time(step_time))
     directory = directory or _get_default_directory(port)
     store = BlobStore(directory, parse_size(cache_size))
     checkpointer = Checkpointer(CheckpointStore(directory), is_enabled=kv_checkpoints)
@@ -84,7 +87,7 @@ def run_worker(
 
     device = CpuDevice(memory_limit, threads)
     create_server = partial(
-        WorkerServer, device, store, checkpointer, loaded_credentials, emulated_time
+        WorkerServer, device, store, checkpointer, loaded_credentials, create_runner
     )
     run_node(serve_worker(create_server, host, port))
 

@@ -25,7 +25,7 @@ from splitserve.rpc.endpoint import Endpoint
 from splitserve.tensor.device import Device, DeviceError
 from splitserve.worker.checkpoint.checkpointer import Checkpointer
 from splitserve.worker.core import WorkerCore
-from splitserve.worker.execution.device_thread import DeviceThread
+from splitserve.worker.execution.device_thread import GraphRunner
 from splitserve.worker.interface import CommandError
 from splitserve.worker.kv.blocks import MAX_BLOCK_SIZE
 from splitserve.worker.peers import PeerLinks
@@ -50,7 +50,7 @@ class CommandExecutor:
         self,
         core: WorkerCore,
         device: Device,
-        device_thread: DeviceThread,
+        runner: GraphRunner,
         weights: WeightBuffers,
         store: BlobStore,
         checkpointer: Checkpointer,
@@ -59,7 +59,7 @@ class CommandExecutor:
     ) -> None:
         self._core = core
         self._device = device
-        self._device_thread = device_thread
+        self._runner = runner
         self._weights = weights
         self._store = store
         self._checkpointer = checkpointer
@@ -171,7 +171,7 @@ class CommandExecutor:
             self._checkpointer.detach_pool()
         else:
             self._checkpointer.delete_checkpoint()
-        await self._device_thread.wait_until_idle()
+        await self._runner.wait_until_idle()
         try:
             await self._run_blocking(self._device.set_kv_pool, layout)
         except DeviceError:

@@ -33,8 +33,7 @@ from splitserve.tensor.device import Batch, Device, DeviceError
 from splitserve.worker.checkpoint.checkpointer import Checkpointer
 from splitserve.worker.commands import CommandExecutor
 from splitserve.worker.core import KV_STREAM_DELAY_S, TICK_INTERVAL_S, WorkerCore
-from splitserve.worker.execution.device_thread import DeviceThread
-from splitserve.worker.execution.step_time import StepTime
+from splitserve.worker.execution.device_thread import DeviceThread, RunnerFactory
 from splitserve.worker.fencing import Origin
 from splitserve.worker.interface import CommandError, RunResult
 from splitserve.worker.peers import PeerLinks
@@ -60,7 +59,7 @@ class WorkerServer:
         store: BlobStore,
         checkpointer: Checkpointer,
         credentials: Credentials | None,
-        step_time: StepTime | None,
+        create_runner: RunnerFactory = DeviceThread,
     ) -> None:
         self._device = device
         self._checkpointer = checkpointer
@@ -69,13 +68,13 @@ class WorkerServer:
         self._anonymous_endpoint = Endpoint(ToWorker, credentials, incarnation=0)
         self._peers = PeerLinks(self._endpoint)
         self._core = WorkerCore(self._endpoint.incarnation, device, self)
-        self._device_thread = DeviceThread(device, step_time, self._handle_run_result)
+        self._runner = create_runner(device, self._handle_run_result)
         weights = WeightBuffers(device)
         self._scrubber = Scrubber(self._core, device, weights, self._handle_defect)
         self._executor = CommandExecutor(
             self._core,
             device,
-            self._device_thread,
+            self._runner,
             weights,
             store,
             checkpointer,
@@ -93,7 +92,7 @@ class WorkerServer:
     async def serve_forever(self, listener: asyncio.Server) -> None:
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._device_thread.run_jobs())
+                tasks.create_task(self._runner.run_jobs())
                 tasks.create_task(self._scrubber.run_checks())
                 while True:
                     await asyncio.sleep(TICK_INTERVAL_S)
@@ -116,7 +115,7 @@ class WorkerServer:
         return self._peers.send_message(worker_id, message)
 
     def submit_run(self, graph: str, batch: Batch, layer_count: int) -> None:
-        self._device_thread.submit_run(graph, batch, layer_count)
+        self._runner.submit_run(graph, batch, layer_count)
 
     # Handler
 

@@ -11,9 +11,18 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 from splitserve.errors import UserError
+from splitserve.tensor.device import Batch
+from splitserve.worker.execution.device_thread import (
+    DeviceThread,
+    GraphDevice,
+    GraphRunner,
+    ResultHandler,
+)
+from splitserve.worker.interface import RunResult
 
 _REFERENCE_POSITION = 8000
 # The event loop wakes before an emulated step ends, by a quantile of the time that waking takes on
@@ -50,6 +59,61 @@ def parse_step_time(text: str) -> StepTime:
     raise UserError(
         f"--step-time is {text!r}, expected three non-negative numbers: BASE_MS,ROW_MS,CONTEXT_MS"
     )
+
+
+class _RunTiming(NamedTuple):
+    deadline: float
+    duration_s: float
+    is_overrun: bool
+
+
+class StepTimeEmulator(GraphRunner):
+    """Wraps a device, so that each of its runs takes at least `step_time`."""
+
+    def __init__(
+        self, step_time: StepTime, device: GraphDevice, handle_result: ResultHandler
+    ) -> None:
+        self._step_time = step_time
+        self._device = device
+        self._handle_result = handle_result
+        self._thread = DeviceThread(self, self._delay_result)
+        self._timer = PreciseTimer()
+        self._submissions: deque[tuple[float, int]] = deque()  # Each run's time and layer count.
+        self._timings: deque[_RunTiming] = deque()
+        self._idle_at = 0.0
+
+    async def run_jobs(self) -> None:
+        await self._thread.run_jobs()
+
+    def submit_run(self, graph: str, batch: Batch, layer_count: int) -> None:
+        self._submissions.append((time.monotonic(), layer_count))
+        self._thread.submit_run(graph, batch, layer_count)
+
+    async def wait_until_idle(self) -> None:
+        await self._thread.wait_until_idle()
+        idle = asyncio.Event()
+        self._timer.call_at(0.0, idle.set)
+        await idle.wait()
+
+    def run_graph(self, graph: str, batch: Batch) -> bytes:
+        """Run on the device thread, once the previous run's step time has passed."""
+        submitted_at, layer_count = self._submissions.popleft()
+        if (remaining_s := self._idle_at - time.monotonic()) > 0:
+            time.sleep(remaining_s)
+        started_at = deadline = max(submitted_at, self._idle_at)
+        is_overrun = False
+        try:
+            outputs = self._device.run_graph(graph, batch)
+            deadline += self._step_time.compute_duration(layer_count, batch.positions.tolist())
+            is_overrun = time.monotonic() > deadline
+            return outputs
+        finally:
+            self._idle_at = max(deadline, time.monotonic())
+            self._timings.append(_RunTiming(deadline, self._idle_at - started_at, is_overrun))
+
+    def _delay_result(self, result: RunResult) -> None:
+        deadline, result.duration_s, result.is_overrun = self._timings.popleft()
+        self._timer.call_at(deadline, partial(self._handle_result, result))
 
 
 class PreciseTimer:
