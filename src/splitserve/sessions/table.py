@@ -39,6 +39,7 @@ from splitserve.tokenlog.entries import (
 
 DETACH_TIMEOUT_S = 1.0  # A session stays loaded this long without a subscriber.
 PAUSE_TIMEOUT_S = 3.0  # An answer that waits this long for KV or capacity is reported as paused.
+QUEUE_FULL = "the session queue is full"
 
 
 @dataclass(slots=True, eq=False)
@@ -210,12 +211,12 @@ class SessionTable:
             else:
                 self.channels.send_refusal(channel, "redundancy_exhausted", outage)
         elif self._admission.is_queue_full(request.tenant):
-            self.channels.send_refusal(channel, "capacity_exceeded", "the session queue is full")
+            self.channels.send_refusal(channel, "capacity_exceeded", QUEUE_FULL)
         else:
             sequence = Sequence(next(self._tags), request)
             session = self._add_session(sequence, 0, None)
             session.opening_channel = channel
-            self._start_generating(session, is_resumed=False)
+            self._start_generating(session, has_priority=False)
             if sequence not in self._admission.running:
                 self._log_opening(session)
 
@@ -235,7 +236,15 @@ class SessionTable:
             if error := find_request_error(session.sequence.request, self._limits):
                 self.channels.send_refusal(channel, "invalid_request", error)
                 return
-            self._start_generating(session, is_resumed=True)
+            command, sequence = self.channels.requests[channel], session.sequence
+            # An open stream has passed the queue limit before, under an earlier coordinator.
+            is_stream_open = isinstance(command, GetSession) and command.known_tag == sequence.tag
+            has_priority = self._admission.is_interrupted(sequence, is_stream_open=is_stream_open)
+            is_exempt = is_stream_open or has_priority
+            if not is_exempt and self._admission.is_queue_full(sequence.tenant):
+                self.channels.send_refusal(channel, "capacity_exceeded", QUEUE_FULL)
+                return
+            self._start_generating(session, has_priority=has_priority)
         self._queue_snapshot(channel, session, subscribe=True)
 
     def _finish_session(self, session: Session, reason: FinishReason) -> None:
@@ -282,10 +291,10 @@ class SessionTable:
         del self._sessions_by_id[session.sequence.request.session_id]
         del self._sessions_by_tag[session.sequence.tag], self._tokens[session.sequence.tag]
 
-    def _start_generating(self, session: Session, *, is_resumed: bool) -> None:
+    def _start_generating(self, session: Session, *, has_priority: bool) -> None:
         session.is_submitted = True
         session.progressed_at = self._clock.now
-        self._admission.submit_sequence(session.sequence, is_resumed=is_resumed)
+        self._admission.submit_sequence(session.sequence, has_priority=has_priority)
 
     def _stop_generating(self, session: Session) -> None:
         if session.is_submitted:

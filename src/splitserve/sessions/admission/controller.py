@@ -1,7 +1,7 @@
 """Queues sequences, and assigns them to groups by prefix affinity and load."""
 
 import itertools
-from collections import Counter, OrderedDict
+from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -12,7 +12,9 @@ from splitserve.protocol.scheduler import EraseTags, GroupOutput, StartSequence,
 from splitserve.rpc.frame import MAX_BODY_SIZE
 from splitserve.scheduler.sequence import Sequence
 from splitserve.sessions.admission.affinity import hash_prefixes
+from splitserve.sessions.admission.backfill import BackfillBudget
 from splitserve.sessions.admission.labelling import BlockLabeller
+from splitserve.sessions.admission.queue import AdmissionQueue, QueueEntry
 from splitserve.settings import Settings
 
 LOAD_COST_TOKENS = 200  # The cached tokens worth giving up for a group with one sequence fewer.
@@ -33,6 +35,7 @@ class Run:
     group: GroupHandle
     unconfirmed_block_count: int
     unconfirmed_bytes: int
+    has_priority: bool  # In the queue, if the group declines it.
 
 
 class Hold(NamedTuple):
@@ -61,17 +64,14 @@ class Admission:
         self._clock = clock
         self._unconfirmed_bytes = 0
         self._run_ids = itertools.count(1)
-        self._resumed_queue: OrderedDict[Sequence, None] = OrderedDict()
-        self._tenant_queues: dict[str, OrderedDict[Sequence, None]] = {}
-        # Sequences whose prefix may be in unlabelled blocks, and whether each was resumed.
-        self._label_queue: dict[Sequence, bool] = {}
-        self._queued_hashes: dict[Sequence, list[int]] = {}
+        self._queue = AdmissionQueue()
+        self._backfill = BackfillBudget(groups._record.placement.block_count)
         self._tenant_loads: Counter[str] = Counter()
         self._holds: dict[Sequence, Hold] = {}
 
     @property
     def queued_count(self) -> int:
-        return len(self._queued_hashes)
+        return len(self._queue)
 
     @property
     def is_taking_over(self) -> bool:
@@ -84,11 +84,17 @@ class Admission:
         serving_at = max(group.serving_at for group in self._groups.values() if group.is_active)
         return serving_at > 0 and self._clock.now < serving_at + OUTAGE_GRACE_S
 
+    @property
+    def is_cache_unknown(self) -> bool:
+        return self.is_taking_over or self._labeller.is_awaited
+
     def is_queue_full(self, tenant: str) -> bool:
-        count = sum(
-            item.tenant == tenant for item, resumed in self._label_queue.items() if not resumed
-        )
-        return count + len(self._tenant_queues.get(tenant, ())) >= self._settings.max_queued
+        return self._queue.count_tenant_entries(tenant) >= self._settings.max_queued
+
+    def is_interrupted(self, sequence: Sequence, *, is_stream_open: bool) -> bool:
+        """Return whether a takeover or a reconnection stopped an answer, and not its client."""
+        is_recent = is_stream_open or sequence in self._holds or self.is_cache_unknown
+        return sequence.position > 0 and is_recent
 
     def describe_outage(self, sequence: Sequence | None = None) -> str | None:
         """Return why `sequence`, or else a new one, cannot run."""
@@ -104,8 +110,9 @@ class Admission:
         counts = (group.affinity.count_cached_blocks(hashes) for group in self._groups.values())
         return max(counts) * self._block_size
 
-    def submit_sequence(self, sequence: Sequence, *, is_resumed: bool) -> None:
-        self._enqueue_sequence(sequence, is_resumed=is_resumed, is_first=False)
+    def submit_sequence(self, sequence: Sequence, *, has_priority: bool) -> None:
+        entry = self._create_entry(sequence, has_priority=has_priority)
+        self._queue.add_entry(entry, at_front=sequence.position > 0 and not has_priority)
         self.admit_sequences()
 
     def hold_capacity(self, sequence: Sequence) -> None:
@@ -121,6 +128,7 @@ class Admission:
         for sequence, hold in list(self._holds.items()):
             if hold.expires_at < self._clock.now:
                 self._release_hold(sequence)
+                self._backfill.release_blocks(sequence)
 
     def withdraw_sequence(self, sequence: Sequence) -> None:
         if run := self.running.get(sequence):
@@ -128,10 +136,8 @@ class Admission:
             run.group.affinity.add_prefixes(hash_prefixes(sequence, self._block_size))
             if not sequence.finish_reason:  # Otherwise the group has ended the run itself.
                 run.group.send_command(StopSequence(run.run_id))
-        elif self._queued_hashes.pop(sequence, None) is not None:
-            self._resumed_queue.pop(sequence, None)
-            self._label_queue.pop(sequence, None)
-            self._tenant_queues.get(sequence.tenant, OrderedDict()).pop(sequence, None)
+        self._queue.discard_sequence(sequence)
+        self._backfill.discard_head(sequence)
 
     def confirm_runs(self, group: GroupHandle, output: GroupOutput) -> None:
         group.has_declined &= group.available_block_count == output.available_block_count
@@ -139,36 +145,37 @@ class Admission:
         for run_id in output.cached_counts:
             if run := self.runs_by_id.get(run_id):
                 self._release_reservation(run)
+                self._backfill.record_start(run.sequence)
+                run.has_priority = True
 
     def requeue_declined_runs(self, run_ids: list[int]) -> None:
         for run_id in reversed(run_ids):
             if run := self.runs_by_id.get(run_id):
                 run.group.has_declined = True
                 self._end_run(run)
-                is_resumed = run.sequence.position > 0
-                self._enqueue_sequence(run.sequence, is_resumed=is_resumed, is_first=True)
+                entry = self._create_entry(run.sequence, has_priority=run.has_priority)
+                self._queue.add_entry(entry, at_front=True)
 
     def requeue_unlabelled_sequences(self) -> None:
-        while self._label_queue:
-            sequence, is_resumed = self._label_queue.popitem()
-            self._enqueue_sequence(sequence, is_resumed=is_resumed, is_first=True)
+        self._queue.restore_entries()
 
     def requeue_adopted_sequences(self, group: GroupHandle) -> None:
-        for sequence in [item for item in self._label_queue if item.tag in group.adopted_lengths]:
-            is_resumed = self._label_queue.pop(sequence)
-            self._enqueue_sequence(sequence, is_resumed=is_resumed, is_first=False)
+        self._queue.restore_entries(lambda entry: entry.sequence.tag in group.adopted_lengths)
 
     def admit_sequences(self) -> None:
-        is_cache_unknown = self.is_taking_over or self._labeller.is_awaited
+        is_cache_unknown = self.is_cache_unknown
         if not is_cache_unknown:
-            self.requeue_unlabelled_sequences()
+            self._queue.restore_entries()
         max_running_count = len(self.running) + MAX_STARTS_PER_CALL
-        while len(self.running) < max_running_count and (sequence := self._get_next_sequence()):
-            hashes = self._queued_hashes[sequence]
-            if is_cache_unknown and not self._is_mostly_cached(sequence, hashes):
-                is_resumed = self._label_queue[sequence] = sequence in self._resumed_queue
-                del self._get_queue(sequence, is_resumed=is_resumed)[sequence]
-            elif not self._start_run(sequence, hashes):
+        while len(self.running) < max_running_count and self._has_bandwidth:
+            head = self._queue.get_head(self._tenant_loads)
+            if head is None:
+                return
+            if is_cache_unknown and not self._is_mostly_cached(head.sequence, head.prefix_hashes):
+                self._queue.defer_entry(head)
+            elif group := self._choose_group(head.sequence, head.prefix_hashes, head.block_count):
+                self._start_run(head, group)
+            elif is_cache_unknown or not self._backfill_entry(head):
                 return
 
     def evacuate_groups(self) -> None:
@@ -177,28 +184,36 @@ class Admission:
         groups = {g for g in self._groups.values() if g.status.outage and g.serving_at < deadline}
         for run in list(self.running.values()) if groups else ():
             if run.group in groups:
-                hashes = hash_prefixes(run.sequence, self._block_size)
-                if not self._start_run(run.sequence, hashes):
+                entry = self._create_entry(run.sequence, has_priority=run.has_priority)
+                group = self._choose_group(run.sequence, entry.prefix_hashes, entry.block_count)
+                if group is None or not self._has_bandwidth:
                     return
+                self.withdraw_sequence(run.sequence)
+                self._start_run(entry, group)
 
-    def _get_queue(self, sequence: Sequence, *, is_resumed: bool) -> OrderedDict[Sequence, None]:
-        if is_resumed:
-            return self._resumed_queue
-        return self._tenant_queues.setdefault(sequence.tenant, OrderedDict())
+    @property
+    def _has_bandwidth(self) -> bool:
+        return self._unconfirmed_bytes <= MAX_UNCONFIRMED_BYTES
 
-    def _enqueue_sequence(self, sequence: Sequence, *, is_resumed: bool, is_first: bool) -> None:
-        queue = self._get_queue(sequence, is_resumed=is_resumed)
-        queue[sequence] = None
-        queue.move_to_end(sequence, last=not is_first)
-        if sequence not in self._queued_hashes:
-            self._queued_hashes[sequence] = hash_prefixes(sequence, self._block_size)
+    def _create_entry(self, sequence: Sequence, *, has_priority: bool) -> QueueEntry:
+        hashes = hash_prefixes(sequence, self._block_size)
+        block_count = sequence.count_max_blocks(self._block_size)
+        return QueueEntry(sequence, hashes, block_count, has_priority)
 
-    def _get_next_sequence(self) -> Sequence | None:
-        """Resumed sequences go first, then those of the tenant with the fewest running."""
-        if self._resumed_queue:
-            return next(iter(self._resumed_queue))
-        heads = (next(iter(queue)) for queue in self._tenant_queues.values() if queue)
-        return min(heads, key=lambda head: self._tenant_loads[head.tenant], default=None)
+    def _backfill_entry(self, head: QueueEntry) -> bool:
+        """Start one entry that fits although `head` does not. Return False if there is none."""
+        for entry in self._queue.list_smallest_entries(self._tenant_loads):
+            groups = [
+                group
+                for group in self._groups.values()
+                if self._backfill.can_backfill(entry, head, group.index)
+            ]
+            fields = entry.sequence, entry.prefix_hashes, entry.block_count
+            if group := self._find_cheapest_group(groups, *fields):
+                self._start_run(entry, group)
+                self._backfill.record_backfill(entry, head, group.index)
+                return True
+        return False
 
     def _is_mostly_cached(self, sequence: Sequence, hashes: list[int]) -> bool:
         return bool(self._labeller.list_adopting_groups(sequence.tag)) or any(
@@ -206,15 +221,12 @@ class Admission:
             for group in self._groups.values()
         )
 
-    def _start_run(self, sequence: Sequence, hashes: list[int]) -> bool:
-        block_count = sequence.count_max_blocks(self._block_size)
-        group = self._choose_group(sequence, hashes, block_count)
-        if group is None or self._unconfirmed_bytes > MAX_UNCONFIRMED_BYTES:
-            return False
-        self.withdraw_sequence(sequence)
+    def _start_run(self, entry: QueueEntry, group: GroupHandle) -> None:
+        sequence, hashes, block_count = entry.sequence, entry.prefix_hashes, entry.block_count
+        self._queue.discard_sequence(sequence)
         self._release_hold(sequence)
         size = sequence.tokens.itemsize * len(sequence.tokens) + len(sequence.request.metadata)
-        run = Run(next(self._run_ids), sequence, group, block_count, size)
+        run = Run(next(self._run_ids), sequence, group, block_count, size, entry.has_priority)
         self._unconfirmed_bytes += size
         self.running[sequence] = self.runs_by_id[run.run_id] = run
         self._tenant_loads[sequence.tenant] += 1
@@ -226,7 +238,6 @@ class Admission:
         self._labeller.discard_tag(sequence.tag)
         token_ids = sequence.tokens[sequence.prompt_length :].tolist()
         group.send_command(StartSequence(run.run_id, sequence.tag, sequence.request, token_ids))
-        return True
 
     def _choose_group(
         self, sequence: Sequence, hashes: list[int], block_count: int
@@ -264,6 +275,8 @@ class Admission:
         del self.running[run.sequence], self.runs_by_id[run.run_id]
         self._tenant_loads[run.sequence.tenant] -= 1
         run.group.run_count -= 1
+        if run.sequence not in self._holds:
+            self._backfill.release_blocks(run.sequence)
         self._release_reservation(run)
 
     def _release_hold(self, sequence: Sequence) -> None:
