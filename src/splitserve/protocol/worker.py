@@ -102,12 +102,14 @@ class Data(Message):
 
 
 class CopyTensor(Message):
+    """Sent to the worker that holds `target`. It pulls the data, so no peer can write to it."""
+
     source: str
     source_offset: int
     target: str
     target_offset: int
     size: int
-    peer: int | None = None  # The member that holds `target`; None for this worker.
+    peer: int | None = None  # The member that holds `source`; None for this worker.
 
 
 class LoadBlob(Message):
@@ -346,6 +348,7 @@ class Report(Message):
     step_count: int
     overrun_count: int  # Steps whose kernels outlasted the emulated step time.
     defect: str | None = None  # Why the worker runs no steps and sends no KV until it restarts.
+    disk_problem: str | None = None  # Why a restart would lose KV or weights. The worker serves.
 
 
 DeviceCommand = (

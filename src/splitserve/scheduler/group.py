@@ -206,6 +206,7 @@ class ReplicaGroup:
         self._progress.record_report(report)
         replica = self.replicas[worker_id]
         replica.step_count, replica.overrun_count = report.step_count, report.overrun_count
+        replica.disk_problem = report.disk_problem
         if report.defect:
             self.defects[worker_id] = report.defect
         if report.headers is not None:

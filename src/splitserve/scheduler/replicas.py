@@ -33,6 +33,7 @@ class Replica:
     lag_tokens: int = 0
     step_count: int = 0
     overrun_count: int = 0
+    disk_problem: str | None = None
 
 
 class ReplicaSet(dict[int, Replica]):

@@ -25,6 +25,9 @@ def describe_group(group: ReplicaGroup, members: GroupMembers) -> GroupStatus:
 def _find_degradations(group: ReplicaGroup) -> Iterator[str]:
     if rebuilding_count := group.count_rebuilding_sequences():
         yield f"the KV of {rebuilding_count} sessions is being rebuilt"
+    for replica in group.replicas.values():
+        if replica.disk_problem:
+            yield f"on {replica.name}, {replica.disk_problem}"
     for link, state in group.detector.links.items():
         if state.health_state.health:
             sender, receiver = (group.replicas[worker_id].name for worker_id in link)

@@ -21,7 +21,6 @@ from splitserve.protocol.worker import (
     SetTensor,
 )
 from splitserve.rpc.connection import Connection
-from splitserve.rpc.endpoint import Endpoint
 from splitserve.tensor.device import Device, DeviceError
 from splitserve.worker.checkpoint.checkpointer import Checkpointer
 from splitserve.worker.core import WorkerCore
@@ -55,7 +54,7 @@ class CommandExecutor:
         store: BlobStore,
         checkpointer: Checkpointer,
         peers: PeerLinks,
-        endpoint: Endpoint,
+        loader: BlobLoader,
     ) -> None:
         self._core = core
         self._device = device
@@ -64,7 +63,7 @@ class CommandExecutor:
         self._store = store
         self._checkpointer = checkpointer
         self._peers = peers
-        self._loader = BlobLoader(store, endpoint)
+        self._loader = loader
         self._load_slots = asyncio.Semaphore(MAX_CONCURRENT_LOADS)
         self._order_lock = asyncio.Lock()
         # One thread, so that the device call of a cancelled command precedes every later call.
@@ -129,6 +128,8 @@ class CommandExecutor:
                 await self._run_blocking(
                     self._weights.write_blob, blob.handle, blob.offset, data, blob.digest
                 )
+        if blob.handle is None:  # Without a load slot, so the spare can still take a shard.
+            await self._loader.wait_until_cached(blob, data)
         return Done()
 
     async def read_tensor(self, read: GetTensor) -> Data:

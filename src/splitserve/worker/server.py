@@ -19,6 +19,7 @@ from splitserve.protocol.worker import (
     Hello,
     Message,
     ReadBlob,
+    Report,
     Scrub,
     SetKvPool,
     WorkerEvent,
@@ -38,6 +39,7 @@ from splitserve.worker.fencing import Origin
 from splitserve.worker.interface import CommandError, RunResult
 from splitserve.worker.peers import PeerLinks
 from splitserve.worker.scrubber import Scrubber
+from splitserve.worker.weights.blob_loader import BlobLoader
 from splitserve.worker.weights.blob_store import BlobStore
 from splitserve.worker.weights.buffers import WeightBuffers
 
@@ -69,6 +71,7 @@ class WorkerServer:
         self._peers = PeerLinks(self._endpoint)
         self._core = WorkerCore(self._endpoint.incarnation, device, self)
         self._runner = create_runner(device, self._handle_run_result)
+        self._loader = BlobLoader(store, self._anonymous_endpoint)
         weights = WeightBuffers(device)
         self._scrubber = Scrubber(self._core, device, weights, self._handle_defect)
         self._executor = CommandExecutor(
@@ -79,7 +82,7 @@ class WorkerServer:
             store,
             checkpointer,
             self._peers,
-            self._anonymous_endpoint,
+            self._loader,
         )
         self._control: Connection | None = None
         self._scheduler: Connection | None = None
@@ -94,6 +97,7 @@ class WorkerServer:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._runner.run_jobs())
                 tasks.create_task(self._scrubber.run_checks())
+                tasks.create_task(self._loader.repair_cache(self._device))
                 while True:
                     await asyncio.sleep(TICK_INTERVAL_S)
                     self._core.handle_tick(time.monotonic())
@@ -108,6 +112,8 @@ class WorkerServer:
     # Effects
 
     def send_to_coordinator(self, message: WorkerEvent) -> None:
+        if isinstance(message, Report):  # The core does no I/O, so it knows nothing of the disk.
+            message.disk_problem = self._checkpointer.problem or self._loader.problem
         if connection := self._scheduler or self._control:
             connection.send_message(message)
 

@@ -9,7 +9,7 @@ import logging
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from typing import TypeVar, TypeVarTuple
+from typing import NoReturn, TypeVar, TypeVarTuple
 
 from splitserve.worker.checkpoint.file import CheckpointFile, CheckpointStore
 from splitserve.worker.kv.blocks import SealedBlock
@@ -20,6 +20,8 @@ logger = logging.getLogger(__name__)
 WRITE_INTERVAL_S = 0.2
 SYNC_INTERVAL_S = 1.0
 READ_TIMEOUT_S = 10.0  # A hung disk must not hide the worker's inventory indefinitely.
+MIN_RETRY_DELAY_S = 1.0
+MAX_RETRY_DELAY_S = 8.0
 BATCH_BYTES = 4 * 2**20  # Or one block. At most two batches are in memory.
 
 _Item = TypeVar("_Item")
@@ -30,6 +32,10 @@ class Checkpointer:
     """Call its methods on the event loop. None of them waits for the disk."""
 
     def __init__(self, store: CheckpointStore, *, is_enabled: bool = True) -> None:
+        self.problem: str | None = (
+            None  # Set from a failure until the checkpoint is complete again.
+        )
+        self._retry_delay_s = MIN_RETRY_DELAY_S
         self._store = store
         self._is_enabled = is_enabled
         self._thread = ThreadPoolExecutor(1, "checkpoint")
@@ -50,6 +56,7 @@ class Checkpointer:
 
     def delete_checkpoint(self) -> None:
         self.detach_pool()
+        self.problem = None
         self._thread.submit(self._delete_file)
 
     def close(self) -> None:
@@ -57,17 +64,30 @@ class Checkpointer:
         self._thread.submit(self._store.close)
 
     async def _maintain_checkpoint(self, cache: KvCache) -> None:
-        try:
-            await _PoolCheckpoint(cache, self._thread).run(self._store)
-        except Exception as error:  # Whatever the cause, the worker can serve without checkpoints.
-            logger.warning(
-                "KV checkpoints are disabled: %s: %s",
-                self._store.path,
-                str(error) or type(error).__name__,
-                exc_info=not isinstance(error, OSError),
-            )
+        while True:
+            try:
+                await _PoolCheckpoint(cache, self._thread).run(self._store, self._clear_problem)
+            except Exception as error:  # Whatever the cause, the worker can serve meanwhile.
+                self._record_problem(error)
             cache.finish_restore()
-            self._thread.submit(self._delete_file)  # Dropped blocks would stay in it.
+            # Dropped blocks would stay in the file, and a log node may need the space.
+            await asyncio.shield(asyncio.wrap_future(self._thread.submit(self._delete_file)))
+            await asyncio.sleep(self._retry_delay_s)
+            self._retry_delay_s = min(2 * self._retry_delay_s, MAX_RETRY_DELAY_S)
+
+    def _record_problem(self, error: Exception) -> None:
+        cause = getattr(error, "strerror", None) or str(error) or type(error).__name__
+        problem = f"KV checkpoints are disabled until the disk works again: {cause}"
+        if problem != self.problem:
+            is_unexpected = not isinstance(error, OSError)
+            logger.warning("%s: %s", self._store.path, problem, exc_info=is_unexpected)
+        self.problem = problem
+
+    def _clear_problem(self) -> None:
+        if self.problem:
+            logger.info("KV checkpoints have resumed")
+        self.problem = None
+        self._retry_delay_s = MIN_RETRY_DELAY_S
 
     def _delete_file(self) -> None:
         try:
@@ -84,7 +104,8 @@ class _PoolCheckpoint:
         self._stored: dict[int, SealedBlock] = {}
         self._sync_at: float | None = None  # None while every change is synced.
 
-    async def run(self, store: CheckpointStore) -> None:
+    async def run(self, store: CheckpointStore, on_complete: Callable[[], None]) -> NoReturn:
+        """Call `on_complete` once, when the blocks that the pool had at the start are synced."""
         cache = self._cache
         async with asyncio.timeout(READ_TIMEOUT_S):
             file = await self._run_blocking(store.open_file, cache.handle, cache.layout)
@@ -92,18 +113,25 @@ class _PoolCheckpoint:
         self._stored = {entry.header.block: entry for entry in entries}
         if cache.is_restoring:
             await self._restore_blocks(file, entries)
+        else:  # An empty write checks the free space.
+            await self._run_blocking(file.write_blocks, [])
         await self._run_blocking(store.sync_directory)
-        self._schedule_sync()
         self._seals.changed_blocks.update(self._stored, self._seals.sealed_blocks)
+        await self._store_changes(file)
+        await self._run_blocking(file.sync_changes)
+        on_complete()
         while True:
-            blocks, self._seals.changed_blocks = self._seals.changed_blocks, set()
-            for batch in self._split_batches(sorted(blocks)):
-                await self._erase_obsolete_blocks(file, batch)
-                await self._write_new_blocks(file, batch)
-                await self._sync_if_due(file)
-                await asyncio.sleep(0)
             await asyncio.sleep(WRITE_INTERVAL_S)
             await self._sync_if_due(file)
+            await self._store_changes(file)
+
+    async def _store_changes(self, file: CheckpointFile) -> None:
+        blocks, self._seals.changed_blocks = self._seals.changed_blocks, set()
+        for batch in self._split_batches(sorted(blocks)):
+            await self._erase_obsolete_blocks(file, batch)
+            await self._write_new_blocks(file, batch)
+            await self._sync_if_due(file)
+            await asyncio.sleep(0)
 
     async def _restore_blocks(self, file: CheckpointFile, entries: list[SealedBlock]) -> None:
         started_at = time.monotonic()

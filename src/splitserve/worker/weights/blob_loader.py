@@ -2,21 +2,29 @@
 
 import asyncio
 import contextlib
+import logging
+from typing import NoReturn
 from weakref import WeakValueDictionary
 
 from splitserve.protocol.worker import LoadBlob, ReadBlob
 from splitserve.rpc.connection import Connection
 from splitserve.rpc.endpoint import Endpoint
+from splitserve.tensor.device import Device, DeviceError
 from splitserve.worker.interface import CommandError
 from splitserve.worker.weights.blob_downloader import BlobDownloader
-from splitserve.worker.weights.blob_store import BlobStore
+from splitserve.worker.weights.blob_store import BlobStore, has_digest
 from splitserve.worker.weights.blob_transfer import Download
 
+logger = logging.getLogger(__name__)
+
+WRITE_RETRY_INTERVAL_S = 5.0
 RANGE_TIMEOUT_S = 0.25  # An empty reply at this interval tells the reader that the worker is alive.
 
 
 class BlobLoader:
     def __init__(self, store: BlobStore, endpoint: Endpoint) -> None:
+        self.problem: str | None = None  # Set while a disk error keeps blobs out of the cache.
+        self._uncached_blobs: dict[str, LoadBlob] = {}
         self._store = store
         self._progress = asyncio.Event()
         self._downloader = BlobDownloader(endpoint, self._progress)
@@ -31,10 +39,26 @@ class BlobLoader:
             download = self._downloads[blob.digest] = Download(blob.digest, blob.size)
             try:
                 await self._downloader.download_blob(download, blob.peers, coordinator)
-                await asyncio.to_thread(self._store.store_blob, blob.digest, download.data)
+                await self._write_cache(blob, download.data)
             finally:
                 del self._downloads[blob.digest]
             return download.data
+
+    async def repair_cache(self, device: Device) -> NoReturn:
+        """Copy each loaded blob whose write failed from its buffer to the cache."""
+        while True:
+            await asyncio.sleep(WRITE_RETRY_INTERVAL_S)
+            for blob in list(self._uncached_blobs.values()):
+                data = await asyncio.to_thread(_read_loaded_blob, device, blob)
+                if blob.handle not in device.list_buffers():
+                    self._discard_uncached_blob(blob)
+                elif data and not await self._write_cache(blob, data):
+                    break
+
+    async def wait_until_cached(self, blob: LoadBlob, data: bytes | memoryview) -> None:
+        """Retry the write of a blob that has no buffer, and therefore no other copy."""
+        while not self._store.has_blob(blob.digest) and not await self._write_cache(blob, data):
+            await asyncio.sleep(WRITE_RETRY_INTERVAL_S)
 
     async def read_range(self, read: ReadBlob) -> bytes | None:
         """Return unverified bytes for a peer, or None if the worker does not have them."""
@@ -56,8 +80,38 @@ class BlobLoader:
             return data
         return b""
 
+    async def _write_cache(self, blob: LoadBlob, data: bytes | memoryview) -> bool:
+        """Return False after a disk error."""
+        try:
+            await asyncio.to_thread(self._store.store_blob, blob.digest, data)
+        except OSError as error:
+            problem = f"weights are not cached until the disk works again: {error.strerror}"
+            if problem != self.problem:
+                logger.warning(problem)
+            self.problem = problem
+            self._uncached_blobs[blob.digest] = blob
+            return False
+        self._discard_uncached_blob(blob)
+        return True
+
+    def _discard_uncached_blob(self, blob: LoadBlob) -> None:
+        self._uncached_blobs.pop(blob.digest, None)
+        if not self._uncached_blobs:
+            self.problem = None
+
     async def _read_cache(self, blob: LoadBlob) -> bytes | None:
         data = await asyncio.to_thread(self._store.load_blob, blob.digest)
         if data is not None and len(data) != blob.size:
             raise CommandError(f"size is {blob.size}, but the blob has {len(data)} bytes")
         return data
+
+
+def _read_loaded_blob(device: Device, blob: LoadBlob) -> bytes | None:
+    """Return the verified blob from its buffer, or None if the buffer does not hold it."""
+    if blob.handle is None:
+        return None
+    try:
+        data = device.read_buffer(blob.handle, blob.offset, blob.size)
+    except DeviceError:
+        return None
+    return data if has_digest(data, blob.digest) else None

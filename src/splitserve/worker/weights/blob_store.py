@@ -82,18 +82,14 @@ class BlobStore:
             raise CommandError(f"cannot read blob {digest}: {error.strerror}") from error
 
     def store_blob(self, digest: str, data: bytes | memoryview) -> None:
-        """Cache verified data, if the size limit and the disk allow it."""
+        """Cache verified data, if the size limit allows it. Raises `OSError`."""
         path = self._get_path(digest)
         with self._lock:
             if not self._evict_blobs(len(data)):
                 logger.warning("blob %s is not cached: --cache-size is too small", digest)
                 return
-            try:
-                self._write_atomically(path, data)
-            except OSError as error:
-                logger.warning("blob %s is not cached: %s", digest, error.strerror)
-            else:
-                self._record_use(digest, len(data))
+            self._write_atomically(path, data)
+            self._record_use(digest, len(data))
 
     def pin_blob(self, handle: str, digest: str) -> None:
         """Exempt a blob from eviction while the buffer `handle` holds it."""

@@ -1,0 +1,79 @@
+"""A failing disk is reported, and the checkpoint and the weight cache recover with it."""
+
+import asyncio
+import errno
+import os
+from unittest import mock
+
+import pytest
+
+from splitserve.protocol.worker import AllocateBuffer, DropBlocks, FreeBuffer
+from splitserve.tensor.device import KvLayout
+from splitserve.worker.checkpoint import checkpointer
+from splitserve.worker.checkpoint import file as checkpoint_file
+from splitserve.worker.checkpoint.file import CheckpointFile
+from splitserve.worker.weights import blob_loader
+from splitserve.worker.weights.blob_store import BlobStore
+from tests.helpers import wait_until
+from tests.worker.core_harness import create_chain, list_keys
+from tests.worker.stored_blocks import create_blocks, write_checkpoint
+
+LAYOUT = KvLayout(8, 16, 2, 1, 32)
+CHAIN = create_chain([1, 2, 5])
+DISK_FULL = OSError(errno.ENOSPC, "No space left on device")
+
+
+@pytest.fixture(autouse=True)
+def shorten_retry_delays(monkeypatch):
+    monkeypatch.setattr(checkpointer, "MIN_RETRY_DELAY_S", 0.01)
+    monkeypatch.setattr(checkpointer, "MAX_RETRY_DELAY_S", 0.01)
+    monkeypatch.setattr(blob_loader, "WRITE_RETRY_INTERVAL_S", 0.01)
+
+
+async def wait_for_problem(client, cause):
+    await client.wait_for_report(lambda report: cause in (report.disk_problem or ""))
+
+
+async def wait_for_recovery(client):
+    await client.wait_for_report(lambda report: report.disk_problem is None)
+
+
+async def test_checkpoint_is_rewritten_without_dropped_blocks(start_worker, tmp_path):
+    write_checkpoint(tmp_path, LAYOUT, blocks := create_blocks(CHAIN, LAYOUT))
+    client = await start_worker(tmp_path)
+    with mock.patch.object(checkpoint_file, "MIN_FREE_BYTES", 2**70):
+        with mock.patch.object(CheckpointFile, "sync_changes", side_effect=DISK_FULL):
+            await client.set_kv_pool("pool", LAYOUT)
+            await wait_for_problem(client, "MiB free")  # The cause of a retry's failure.
+        client.send_message(DropBlocks(list_keys(CHAIN[2:])))
+        assert (await client.get_report()).disk_problem
+    await wait_for_recovery(client)
+    contents = client.checkpoint_path.read_bytes()
+    assert [data in contents for _, data in blocks] == [True, True, False]
+
+
+async def test_loaded_blobs_are_cached_without_another_download(start_worker, tmp_path):
+    client = await start_worker(tmp_path)
+    with mock.patch.object(os, "fsync", side_effect=DISK_FULL):
+        for handle in ("freed", "kept"):
+            await client.send_request(AllocateBuffer(handle, 100))
+            digest = await client.load_blob(handle.encode(), handle, offset=10)
+        await wait_for_problem(client, "No space left")
+        await client.send_request(FreeBuffer("freed"))
+        served_bytes = client.served_bytes
+    await wait_for_recovery(client)
+    assert BlobStore(tmp_path, 2**20).load_blob(digest) == b"kept"
+    assert client.served_bytes == served_bytes
+
+
+async def test_staging_waits_for_the_disk_and_does_not_block_loading(start_worker, tmp_path):
+    client = await start_worker(tmp_path)
+    with mock.patch.object(os, "fsync", side_effect=DISK_FULL) as fsync:
+        staging = asyncio.create_task(client.load_blob(b"weights"))
+        await wait_until(lambda: fsync.call_count > 2)
+        await client.send_request(AllocateBuffer("a", 100))
+        digest = await client.load_blob(b"weights", "a")
+        await client.send_request(FreeBuffer("a"))
+        assert not staging.done()
+    await staging
+    assert BlobStore(tmp_path, 2**20).load_blob(digest) == b"weights"
