@@ -4,6 +4,8 @@ from pathlib import Path
 import pytest
 import typer
 
+from splitserve.cli.cluster_file import ROLES
+from splitserve.cli.cluster_schema import load_schema
 from splitserve.cli.main import app
 from splitserve.errors import UserError
 
@@ -63,6 +65,16 @@ def parse_command(tmp_path):
 def test_file_supplies_options(parse_command, document, command_line, expected):
     parameters = parse_command(command_line, document)
     assert {key: parameters[key] for key in expected} == expected
+
+
+@pytest.mark.parametrize("role", ROLES)
+def test_schema_has_every_flag_and_accepts_its_default(role):
+    schema, options = load_schema(role), typer.main.get_command(app).commands[role].params
+    flags = {max(option.opts, key=len).removeprefix("--") for option in options}
+    assert flags == schema.keys() | {"config", "name"}
+    for setting in schema.values():
+        if setting.default and isinstance(setting.default, str | int | float):
+            assert setting.convert_value(setting.default) == setting.default
 
 
 def test_paths_are_relative_to_the_file(parse_command, tmp_path):

@@ -3,11 +3,11 @@
 import socket
 from functools import partial
 from pathlib import Path
-from typing import Annotated, Any, cast
+from typing import Annotated, Any
 
 import psutil
 import typer
-from typer.core import TyperCommand, TyperGroup, TyperOption
+from typer.core import TyperCommand, TyperOption
 
 from splitserve.cli.cluster_file import ROLES, ClusterFileReader, Node, Role, Values
 from splitserve.errors import UserError
@@ -68,9 +68,7 @@ class ConfigurableCommand(TyperCommand):
             return flags.get(key) or options[key].resolve_envvar_value(ctx)
 
         if (path := get_text("config")) and not flags.get("help"):
-            commands = cast(TyperGroup, ctx.find_root().command).commands
-            schema = {role: _get_options(commands[role], excluded="config") for role in ROLES}
-            roles = ClusterFileReader(Path(path).expanduser(), schema, ctx).read_roles()
+            roles = ClusterFileReader(Path(path).expanduser()).read_roles()
             if self.name in ROLES:
                 node = _select_node(self.name, roles[self.name].nodes, get_text("name"))
                 values = _list_peers(roles) | node.values
@@ -80,11 +78,11 @@ class ConfigurableCommand(TyperCommand):
         return super().parse_args(ctx, args)
 
 
-def _get_options(command: Any, excluded: str = "") -> dict[str, TyperOption]:
+def _get_options(command: Any) -> dict[str, TyperOption]:
     return {
         max(option.opts, key=len).removeprefix("--"): option
         for option in command.params
-        if isinstance(option, TyperOption) and option.name != excluded
+        if isinstance(option, TyperOption)
     }
 
 

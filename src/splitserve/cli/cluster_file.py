@@ -3,15 +3,14 @@
 import difflib
 import re
 import tomllib
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-import typer
-from typer.core import TyperOption
+import msgspec
 
+from splitserve.cli.cluster_schema import Setting, load_schema
 from splitserve.cli.options import parse_size
 from splitserve.errors import UserError
 from splitserve.rpc.address import format_address, is_loopback, parse_address, parse_ip_address
@@ -32,8 +31,7 @@ _NODE_NAME = re.compile(r"[\w.-]+", re.ASCII)
 Values = dict[str, Any]  # By flag name, without the leading dashes.
 
 
-@dataclass(frozen=True)
-class Node:
+class Node(msgspec.Struct, frozen=True):
     name: str
     host: str  # `host` and `port` are what other nodes connect to.
     port: int
@@ -44,20 +42,15 @@ class Node:
         return format_address(self.host, self.port)
 
 
-@dataclass(frozen=True)
-class Role:
+class Role(msgspec.Struct, frozen=True):
     values: Values
     nodes: list[Node]
 
 
 class ClusterFileReader:
-    def __init__(
-        self, path: Path, options: Mapping[str, Mapping[str, TyperOption]], context: typer.Context
-    ) -> None:
-        """`options` has each role's options by flag name."""
+    def __init__(self, path: Path) -> None:
         self._path = path
-        self._options = options
-        self._context = context
+        self._schemas = {role: load_schema(role) for role in ROLES}
 
     def read_roles(self) -> dict[str, Role]:
         """Validate the whole file, so that any host reports an error in any role's table."""
@@ -79,8 +72,8 @@ class ClusterFileReader:
     def _read_role(self, role: str, table: object, shared: Values) -> Role:
         table = _require_table(role, table)
         entries = _require_table(f"{role}.nodes", table.pop("nodes", {}))
-        options = self._options[role]
-        ports = {key: options[key].default for key in ("port", "peer-port") if key in options}
+        schema = self._schemas[role]
+        ports = {key: schema[key].default for key in ("port", "peer-port") if key in schema}
         values = ports | shared | self._convert_table(role, f"{role}.", table)
         return Role(values, [self._read_node(role, *entry, values) for entry in entries.items()])
 
@@ -101,7 +94,7 @@ class ClusterFileReader:
         return Node(name, host, port, values)
 
     def _convert_table(self, role: str, key_prefix: str, table: Values) -> Values:
-        options = self._options[role]
+        schema = self._schemas[role]
         values: Values = {}
         for spelling, value in table.items():
             key, key_path = spelling.replace("_", "-"), key_prefix + spelling
@@ -109,27 +102,21 @@ class ClusterFileReader:
                 raise UserError(f"{key_path} is not allowed: {_REFUSED_KEYS[key]}")
             if key in values:
                 raise UserError(f"{key_path} is set twice")
-            _check_key(key, key_path, options.keys() - _REFUSED_KEYS.keys())
+            _check_key(key, key_path, schema.keys() - _REFUSED_KEYS.keys())
             with _prefix_errors(f"{key_path} = {value!r}"):
-                values[key] = self._convert_value(options[key], value)
+                values[key] = self._convert_value(schema[key], value)
         return values
 
-    def _convert_value(self, option: TyperOption, value: object) -> object:
-        """Validate `value` as the text of the flag. An array is a list with commas."""
-        items = value if isinstance(value, list) else [value]
-        expected_types = (bool,) if option.is_flag else (str, int, float)
-        if any(type(item) not in expected_types for item in items):
-            raise UserError(f"expected {'true or false' if option.is_flag else 'text or a number'}")
-        if not (text := ",".join(map(str, items)).strip()):
-            raise UserError("the value is empty")
+    def _convert_value(self, setting: Setting, value: object) -> object:
+        """Validate `value`, and resolve a relative path from the file's directory."""
         try:
-            converted = option.process_value(self._context, text)
-        except typer.BadParameter as error:
-            raise UserError(error.message) from None
-        if option.metavar == "SIZE":
-            parse_size(text)
-        if isinstance(converted, Path) or text.startswith(("./", "../")):
-            return str(self._path.absolute().parent / Path(text).expanduser())
+            converted = setting.convert_value(value)
+        except msgspec.ValidationError as error:
+            raise UserError(str(error)) from None
+        if setting.is_size:
+            parse_size(converted)
+        if isinstance(converted, Path) or str(converted).startswith(("./", "../")):
+            return str(self._path.absolute().parent / Path(converted).expanduser())
         return converted
 
 
