@@ -49,11 +49,16 @@ def test_digest_cache(tmp_path, monkeypatch, name, expected):
 
 def test_kv_checkpoint(tmp_path):
     path = tmp_path / CHECKPOINT_PATH
-    copy_sample("checkpoint-v1", path)
+    copy_sample("checkpoint-v2", path)
     assert read_checkpoint(tmp_path, contents.KV_LAYOUT) == contents.KV_BLOCKS
-    copy_sample("checkpoint-v1", path, (b"-kv\0\0\0\1", b"-kv\0\0\0\x63"))
-    assert read_checkpoint(tmp_path, contents.KV_LAYOUT) == []
-    assert not any(data in path.read_bytes() for _, data in contents.KV_BLOCKS)
+    # Version 1 has no content digests, so its blocks could not be checked.
+    for name, version_change in [
+        ("checkpoint-v1", (b"", b"")),
+        ("checkpoint-v2", (b"-kv\0\0\0\2", b"-kv\0\0\0\x63")),
+    ]:
+        copy_sample(name, path, version_change)
+        assert read_checkpoint(tmp_path, contents.KV_LAYOUT) == []
+        assert not any(data in path.read_bytes() for _, data in contents.KV_BLOCKS)
 
 
 def test_local_cluster_topology(tmp_path):

@@ -2,10 +2,14 @@ import itertools
 from array import array
 
 import numpy as np
+import pytest
+from msgspec.structs import replace
 
 from splitserve.protocol.session import SessionRequest
 from splitserve.scheduler.kv.block_manager import BlockManager
+from splitserve.scheduler.kv.identity import GenerationCounter
 from splitserve.scheduler.kv.inventory import KvInventory
+from splitserve.scheduler.kv.recovery import BlockScan
 from splitserve.scheduler.sequence import Sequence
 from splitserve.tensor.sampling import SamplingParams
 
@@ -20,10 +24,10 @@ def create_sequence(tokens, tenant="a", max_tokens=1):
 
 
 class Pool:
-    def __init__(self, block_count=8, term=1):
+    def __init__(self, block_count=8, term=1, model="model", min_valid=0):
         self.inventory = KvInventory(block_count, BLOCK_SIZE)
         self.inventory.reset_worker(0)
-        self.blocks = BlockManager(self.inventory, term)
+        self.blocks = BlockManager(self.inventory, GenerationCounter(term, 0, min_valid), model)
 
     def match_tokens(self, tokens, tenant="a"):
         return self.blocks.index.match_prefix(create_sequence(tokens, tenant))
@@ -98,3 +102,59 @@ def test_adopted_blocks_match_once_labelled_and_orphans_are_dropped():
     assert pool.match_tokens(range(17)).length == 0
     pool.blocks.label_blocks(sequence)
     assert pool.match_tokens(range(17)).length == 8
+
+
+def allocate_headers(sequence, term=1):
+    Pool(term=term).start_sequence(sequence)
+    return [block.header for block in sequence.blocks]
+
+
+@pytest.mark.parametrize(
+    ("model", "changes"),
+    [
+        ("other", {}),
+        ("model", {"tenant": "b"}),
+        ("model", {"prompt": array("i", [*range(7), 99]).tobytes()}),
+        ("model", {"sampling": SamplingParams(seed=7)}),
+    ],
+)
+def test_adopted_blocks_with_the_same_tag_and_other_content_are_erased(model, changes):
+    lost_sequence, pool = create_sequence(range(8)), Pool(term=2, model=model)
+    assert pool.blocks.adopt_blocks(allocate_headers(lost_sequence))
+    sequence = Sequence(lost_sequence.tag, replace(lost_sequence.request, **changes))
+    pool.blocks.label_blocks(sequence)
+    assert pool.blocks.index.match_prefix(sequence).length == 0
+    assert len(pool.blocks.pop_erased_blocks()) == 2
+
+
+def test_block_is_not_labelled_behind_a_parent_with_other_content():
+    sequence, pool = create_sequence(range(8)), Pool(term=2)
+    foreign_parent, _ = allocate_headers(create_sequence(range(10, 18)))
+    _, child = allocate_headers(sequence)
+    assert pool.blocks.adopt_blocks([foreign_parent, child])[sequence.tag] == 2
+    pool.blocks.label_blocks(sequence)
+    assert pool.match_tokens(range(9)).length == 0
+
+
+def test_invalidated_and_future_generations_are_not_adopted():
+    headers = allocate_headers(create_sequence(range(8)), term=3)
+    assert Pool(term=4, min_valid=headers[0].generation).blocks.adopt_blocks(headers)
+    assert not Pool(term=4, min_valid=headers[0].generation + 1).blocks.adopt_blocks(headers)
+    assert not Pool(term=3).blocks.adopt_blocks(headers)
+
+
+def test_generation_with_two_contents_is_not_adopted():
+    first, second = (allocate_headers(create_sequence([token] * 4)) for token in (1, 2))
+    pool = Pool(term=2)
+    scan = BlockScan(pool.inventory, pool.blocks.generations)
+    scan.add_headers(first)
+    assert scan.headers
+    scan.add_headers(second)
+    scan.add_headers(first)
+    assert not scan.headers
+
+
+def test_generation_that_a_worker_holds_is_not_allocated():
+    counter = GenerationCounter(epoch=1, offset=0, min_valid=0)
+    counter.exclude_generation(held_generation := counter.next_generation)
+    assert counter.allocate_generation() == held_generation + 1

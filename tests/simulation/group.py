@@ -1,6 +1,7 @@
 """Runs the production core of a group's process."""
 
 import math
+import random
 from dataclasses import dataclass
 
 from splitserve.clock import TICK_INTERVAL_S
@@ -8,6 +9,7 @@ from splitserve.protocol.scheduler import GroupOutput, RemoveReplica, UpdateRepl
 from splitserve.protocol.worker import Step, StepResult
 from splitserve.rpc.frame import Envelope
 from splitserve.scheduler.core import GroupCore
+from splitserve.scheduler.kv.identity import GENERATION_OFFSET_BITS
 from tests.simulation.engine import Process, check_promise
 from tests.simulation.worker import alter_message
 
@@ -36,7 +38,7 @@ class SimulatedGroup(Process):
     def __init__(self, parent, start):
         super().__init__(parent.engine, parent.name)
         self.index = start.index
-        self.core = GroupCore(start, self, self.engine.now)
+        self.core = GroupCore(start, self.draw_generation_offset(), self, self.engine.now)
         self._parent = parent
         self._world = parent.world
         self._attachments = {}
@@ -47,6 +49,9 @@ class SimulatedGroup(Process):
         self._unreported_hops = set()  # The worker ids and step epochs behind the next output.
         self.call_repeatedly(TICK_INTERVAL_S, lambda: self.core.handle_tick(self.engine.now))
         self.call_repeatedly(0.1, self._open_connections)
+
+    def draw_generation_offset(self):
+        return random.Random(self.engine.now).getrandbits(GENERATION_OFFSET_BITS)
 
     def receive_commands(self, batch):
         for command in batch.commands:

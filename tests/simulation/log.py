@@ -17,6 +17,8 @@ class SimulatedLog:
     def __init__(self, engine, rng, cluster_state):
         self.cluster_state = cluster_state
         self.term = self.epoch = 0
+        self.min_epoch = 1  # As the next candidate requests.
+        self.election_count = 0
         self.written_at = -1.0
         self.unavailable_until = 0.0
         self.sessions = {}
@@ -28,9 +30,18 @@ class SimulatedLog:
         return max(self.unavailable_until - self._engine.now, 0) + self._rng.uniform(0.001, 0.01)
 
     def start_term(self):
-        self.term = self.epoch = self.epoch + 1
+        self.term = self.epoch = max(self.epoch + 1, self.min_epoch)
+        self.election_count += 1
         self.written_at = self._engine.now
         return self.term
+
+    def create_backup(self):
+        return deepcopy((self.epoch, self.cluster_state, self.sessions, self._tags))
+
+    def restore_backup(self, backup):
+        """Lose everything that was committed since `backup`, elections included."""
+        self.epoch, self.cluster_state, self.sessions, self._tags = deepcopy(backup)
+        self.term, self.min_epoch, self.written_at = None, 1, self._engine.now
 
     def find_session(self, session_id):
         return self.sessions.get(self._tags.get(session_id))

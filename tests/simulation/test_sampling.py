@@ -53,7 +53,7 @@ def test_verifier_finds_the_worker_with_wrong_logprobs():
     for logprobs, expected in ((b"bad!", Outcome.DISPUTED), (b"good", Outcome.AGREED)):
         compare_output(sequence, Output(5, 0, (0, 1), (8, 9), b"good"), 2, defects)
         output = Output(5, 1, (2, 3), (8, 9), logprobs)
-        assert compare_output(sequence, output, 2, defects) is expected
+        assert compare_output(sequence, output, 2, defects)[0] is expected
     assert list(defects) == [3]
 
 

@@ -31,7 +31,7 @@ def create_chain(blocks, first_generation=1, parent=None):
     headers = []
     for generation, block in enumerate(blocks, first_generation):
         link = (parent.block, parent.generation) if parent else (NO_BLOCK, 0)
-        parent = BlockHeader(block, generation, *link, tag=first_generation)
+        parent = BlockHeader(block, generation, *link, first_generation, generation.to_bytes(16))
         headers.append(parent)
     return headers
 

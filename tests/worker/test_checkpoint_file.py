@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from splitserve.protocol.worker import BlockHeader
+from splitserve.scheduler.kv.identity import CONTENT_DIGEST_SIZE
 from splitserve.tensor.device import KvLayout
 from splitserve.worker.checkpoint import file as checkpoint_file
 from splitserve.worker.checkpoint.file import CHECKPOINT_PATH, CheckpointStore
@@ -29,7 +30,8 @@ def path(tmp_path):
 
 def test_file_is_private_and_has_one_slot_per_block(tmp_path, path):
     size = path.stat().st_size
-    headers = [BlockHeader(block, 2**63 - 1, 2**31 - 1, -(2**63), 2**64 - 1) for block in range(4)]
+    largest_fields = 2**63 - 1, 2**31 - 1, -(2**63), 2**64 - 1, bytes(CONTENT_DIGEST_SIZE)
+    headers = [BlockHeader(block, *largest_fields) for block in range(4)]
     write_checkpoint(tmp_path, LAYOUT, blocks := create_blocks(headers, LAYOUT))
     assert read_checkpoint(tmp_path, LAYOUT) == blocks
     assert path.stat().st_size == size
@@ -49,7 +51,7 @@ def test_erased_and_unindexed_data_leaves_the_file(tmp_path, path, monkeypatch, 
 
 @pytest.mark.parametrize(
     ("handle", "layout", "version"),
-    [("other", LAYOUT, 1), ("pool", replace(LAYOUT, block_count=5), 1), ("pool", LAYOUT, 2)],
+    [("other", LAYOUT, 2), ("pool", replace(LAYOUT, block_count=5), 2), ("pool", LAYOUT, 3)],
 )
 def test_file_of_another_pool_or_version_is_replaced(
     tmp_path, path, monkeypatch, handle, layout, version

@@ -161,7 +161,15 @@ class GroupStatus(Message):
 
 
 ReplicaChange = UpdateReplica | RemoveReplica
-GroupCommand = RenewLease | ReplicaChange | StartSequence | StopSequence | LabelBlocks | EraseTags
+GroupCommand = (
+    RenewLease
+    | ReplicaChange
+    | StartSequence
+    | StopSequence
+    | LabelBlocks
+    | EraseTags
+    | WorkerDefect
+)
 
 
 class CommandBatch(Message):

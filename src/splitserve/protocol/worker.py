@@ -184,7 +184,10 @@ class BlockHeader(Record, frozen=True):
     generation: int  # Unique, and larger with each allocation, across terms too. 0 is unused.
     parent: int  # The block with the preceding tokens, or NO_BLOCK.
     parent_generation: int
-    tag: int  # Opaque to the worker; it tells a new coordinator whose tokens these are.
+    # These two are opaque to the worker. A new coordinator finds the block's session by the first,
+    # and checks by the second that the block holds that session's tokens.
+    tag: int
+    content_digest: bytes = b""
 
 
 # Consecutive rows of one sequence within one block.
@@ -298,6 +301,8 @@ class DropBlocks(Message):
     """Erase each block that has exactly the given generation, and reset it to generation 0."""
 
     blocks: list[tuple[int, int]]
+    # If set, each block refuses that generation and older ones until the next term.
+    is_final: bool = True
 
 
 class FetchBlocks(Message):

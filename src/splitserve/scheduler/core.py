@@ -26,11 +26,16 @@ OUTPUTS_PER_SECOND = 600  # From all groups together: each message wakes the coo
 
 class GroupCore:
     def __init__(
-        self, start: messages.StartGroup, effects: GroupEffects, monotonic_s: float
+        self,
+        start: messages.StartGroup,
+        generation_offset: int,
+        effects: GroupEffects,
+        monotonic_s: float,
     ) -> None:
+        """`generation_offset` has `GENERATION_OFFSET_BITS` random bits."""
         placement = self._placement = start.placement
         clock = self._clock = Clock(monotonic_s)
-        self.group = ReplicaGroup(start.epoch, placement, start.settings, clock, effects)
+        self.group = ReplicaGroup(start, generation_offset, clock, effects)
         self.members = GroupMembers(self.group, effects)
         self._effects = effects
         self._limits = ModelLimits(start.vocab_size, placement.topology.context_length)
@@ -75,6 +80,8 @@ class GroupCore:
             case StepRejected():
                 group.handle_rejection(worker_id, message)
             case Report():
+                if message.headers and group.blocks.has_conflict(message.headers):
+                    self._invalidate_kv()  # The worker could not tell its KV from the group's.
                 group.handle_report(worker_id, message)
         while group.failed_sequences:
             sequence = group.failed_sequences.pop()
@@ -82,13 +89,8 @@ class GroupCore:
             self._report_failure(self._remove_sequence(sequence))
         while group.defects:
             defective_id, defect = group.defects.popitem()
-            is_member = defective_id in self.members.roles
-            self.members.fence_defective(defective_id, defect)
-            if is_member:
-                # Its output has reached its replicas and all later shards, since an unknown time.
-                # Even `Replication.VERIFY` compares only the steps that yield a token.
-                group.blocks.invalidate_blocks(group.blocks.list_blocks())
-                self._restart_sequences(list(group.scheduler.cursors))
+            if role := self.members.roles.get(defective_id):
+                self._handle_defect(defective_id, role.attachment.incarnation, defect)
         self._finish_event()
 
     def handle_tick(self, monotonic_s: float) -> None:
@@ -124,13 +126,28 @@ class GroupCore:
             case messages.EraseTags(tags):
                 for tag in tags:
                     self.group.blocks.erase_tag(tag)
+            case messages.WorkerDefect(worker_id, incarnation, defect):
+                self._handle_defect(worker_id, incarnation, defect)
             case _:
                 self.members.apply_change(command)
                 # Accepted tokens must reach the log before the epoch that fences their worker.
                 self._is_output_urgent = True
 
+    def _handle_defect(self, worker_id: int, incarnation: int, defect: str) -> None:
+        if self.members.fence_defective(worker_id, incarnation):
+            # Its output has reached its replicas and all later shards, since an unknown time.
+            # Even `Replication.VERIFY` compares only the steps that yield a token.
+            self._invalidate_kv()
+        min_valid = self.group.blocks.generations.min_valid
+        report = messages.WorkerDefect(worker_id, incarnation, defect, min_valid)
+        self._effects.send_to_coordinator(report)
+
+    def _invalidate_kv(self) -> None:
+        self.group.blocks.invalidate_all_blocks()
+        self._restart_sequences(list(self.group.scheduler.cursors))
+
     def _finish_event(self) -> None:
-        self.group.send_copies()
+        self.group.send_block_changes()
         if self._clock.now < self._lease_end:
             self.group.issue_steps(self.members.epoch)
         if self._is_output_urgent:
@@ -189,4 +206,5 @@ class GroupCore:
         """Give running sequences new blocks in place of invalidated ones."""
         run_ids = list(map(self._remove_sequence, sequences))
         for run_id, sequence in zip(run_ids, sequences, strict=True):
+            sequence.lane_outputs.clear()
             self._start_sequence(run_id, sequence)

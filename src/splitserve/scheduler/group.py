@@ -8,10 +8,9 @@ from collections import Counter
 from collections.abc import Iterator
 
 from splitserve.clock import Clock, IntervalTimer
-from splitserve.placement.planner import Placement
 from splitserve.placement.replication import Replication
 from splitserve.placement.topology import Slot
-from splitserve.protocol.scheduler import BlocksAdopted
+from splitserve.protocol.scheduler import BlocksAdopted, StartGroup
 from splitserve.protocol.worker import (
     BlockCopy,
     BlockHeader,
@@ -33,6 +32,7 @@ from splitserve.scheduler.health.probes import ProbeTable
 from splitserve.scheduler.health.progress import ProgressMonitor
 from splitserve.scheduler.interface import GroupEffects
 from splitserve.scheduler.kv.block_manager import BlockManager
+from splitserve.scheduler.kv.identity import GenerationCounter
 from splitserve.scheduler.kv.inventory import KvInventory
 from splitserve.scheduler.kv.prefix_index import PrefixMatch
 from splitserve.scheduler.kv.recovery import BlockScan
@@ -41,7 +41,6 @@ from splitserve.scheduler.replicas import Replica, ReplicaSet
 from splitserve.scheduler.scheduler import Scheduler
 from splitserve.scheduler.sequence import Block, Output, Sequence
 from splitserve.scheduler.verifier import Outcome, compare_output
-from splitserve.settings import Settings
 
 logger = logging.getLogger(__name__)
 
@@ -56,13 +55,10 @@ STEP_FAILURE_CODES = (RejectionCode.INVALID_STEP, RejectionCode.DEVICE_ERROR)
 
 class ReplicaGroup:
     def __init__(
-        self,
-        epoch: int,
-        placement: Placement,
-        settings: Settings,
-        clock: Clock,
-        effects: GroupEffects,
+        self, start: StartGroup, generation_offset: int, clock: Clock, effects: GroupEffects
     ) -> None:
+        epoch, placement, settings = start.epoch, start.placement, start.settings
+        generations = GenerationCounter(epoch, generation_offset, start.min_valid_generation)
         self.counters: Counter[str] = Counter()
         self.defects: dict[int, str] = {}  # Workers found to be wrong, for the caller to fence.
         self.failed_sequences: list[Sequence] = []  # Out of retries, for the caller to end.
@@ -70,7 +66,7 @@ class ReplicaGroup:
         self._effects = effects
         self._replication = settings.replication
         self._inventory = inventory = KvInventory(placement.block_count, placement.block_size)
-        self.blocks = BlockManager(inventory, epoch)
+        self.blocks = BlockManager(inventory, generations, start.model_fingerprint)
         self.detector = FailureDetector(clock, effects, settings.fixed_deadline_s)
         self.replicas = ReplicaSet(placement.topology, inventory, self.detector)
         self._depth = PipelineDepth(clock, placement.topology.shard_count, settings.pipeline_depth)
@@ -93,7 +89,7 @@ class ReplicaGroup:
             builder,
             self.counters,
         )
-        self._block_scan: BlockScan | None = BlockScan(inventory)
+        self._block_scan: BlockScan | None = BlockScan(inventory, generations)
         self._scan_timer = IntervalTimer(clock, SCAN_INTERVAL_S)
         self._unsent_copies: list[BlockCopy] = []
         self._reroute_at: float | None = None
@@ -150,11 +146,16 @@ class ReplicaGroup:
             self._inventory.apply_copy(self.detector.workers, copy)
         self.scheduler.add_sequence(sequence)
 
-    def send_copies(self) -> None:
+    def send_block_changes(self) -> None:
         """Call this between `add_sequence` and any other method that sends to workers."""
         if self._unsent_copies:
-            self._broadcast_message(CopyBlocks(self._unsent_copies))
+            for worker_id in self.detector.workers:
+                if self.replicas[worker_id].has_inventory:  # Otherwise its sources are unchecked.
+                    self._effects.send_to_worker(worker_id, CopyBlocks(self._unsent_copies))
             self._unsent_copies = []
+        # Also to the workers that lack these blocks, because their KV may still be in transit.
+        if erased_blocks := self.blocks.pop_erased_blocks():
+            self._broadcast_message(DropBlocks(erased_blocks))
 
     def remove_sequence(self, sequence: Sequence) -> None:
         self.scheduler.remove_sequence(sequence)
@@ -249,7 +250,7 @@ class ReplicaGroup:
         outcome = Outcome.AGREED
         if self._replication == Replication.VERIFY:
             lane_count = len(self.scheduler.cursors[sequence])
-            outcome = compare_output(sequence, output, lane_count, self.defects)
+            outcome, output = compare_output(sequence, output, lane_count, self.defects)
         if outcome is Outcome.AGREED:
             sequence.tokens.append(output.token_id)
             sequence.last_logprobs = output.logprobs
@@ -334,6 +335,8 @@ class ReplicaGroup:
     # KV
 
     def _start_inventory(self, worker_id: int, headers: list[BlockHeader]) -> None:
+        for header in headers:
+            self.blocks.generations.exclude_generation(header.generation)
         if self._block_scan:
             self._block_scan.add_headers(headers)
         self._inventory.reset_worker(worker_id)
@@ -343,8 +346,10 @@ class ReplicaGroup:
     def _apply_states(self, worker_id: int, block_states: bytes) -> None:
         self._inventory.apply_states(worker_id, block_states)
         # Repeated until the worker reports the erasure, so a lost command leaves no data behind.
-        if self.is_adopted and (stale_blocks := self._inventory.list_stale_blocks(worker_id)):
-            self._effects.send_to_worker(worker_id, DropBlocks(stale_blocks))
+        if self.is_adopted:
+            next_generation = self.blocks.generations.next_generation
+            for drop in self._inventory.plan_drops(worker_id, next_generation):
+                self._effects.send_to_worker(worker_id, drop)
 
     def _adopt_blocks_when_ready(self, block_scan: BlockScan) -> None:
         if block_scan.is_finished(

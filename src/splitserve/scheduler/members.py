@@ -2,7 +2,7 @@
 
 import logging
 
-from splitserve.protocol.scheduler import RemoveReplica, ReplicaChange, UpdateReplica, WorkerDefect
+from splitserve.protocol.scheduler import RemoveReplica, ReplicaChange, UpdateReplica
 from splitserve.rpc.frame import Envelope
 from splitserve.scheduler.group import ReplicaGroup
 from splitserve.scheduler.interface import GroupEffects
@@ -57,13 +57,18 @@ class GroupMembers:
         if role and reported_version < role.configuration.version:
             self._effects.send_to_worker(worker_id, role.configuration)
 
-    def fence_defective(self, worker_id: int, defect: str) -> None:
-        """Fence a worker that computes wrongly at once, even if it is its shard's last copy."""
-        if role := self.roles.get(worker_id):
-            incarnation = role.attachment.incarnation
-            self._defective_incarnations.add(incarnation)
+    def fence_defective(self, worker_id: int, incarnation: int) -> bool:
+        """Fence a worker that computes wrongly at once, even if it is its shard's last copy.
+
+        Return False if this `incarnation` was already known to be defective.
+        """
+        if incarnation in self._defective_incarnations:
+            return False
+        self._defective_incarnations.add(incarnation)
+        role = self.roles.get(worker_id)
+        if role is None or role.attachment.incarnation == incarnation:
             self._remove_member(worker_id, is_fenced=True)
-            self._effects.send_to_coordinator(WorkerDefect(worker_id, incarnation, defect))
+        return True
 
     def _update_member(self, role: UpdateReplica) -> None:
         worker_id = role.worker_id

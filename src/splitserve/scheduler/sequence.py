@@ -60,6 +60,7 @@ class Sequence:
         self.max_length = self.prompt_length + request.max_tokens
         self.tokens.extend(generated)
         self.blocks: list[Block] = []
+        self.inputs_digest = b""  # Cached by the group's `BlockManager`.
         self.lane_outputs: dict[int, Output] = {}  # These two are for `Replication.VERIFY`.
         self.disputed_outputs: list[Output] = []
         self._stop_token_ids = request.stop_token_ids

@@ -1,6 +1,7 @@
 """Connects a group's core to its coordinator, its workers and the clock, in a child process."""
 
 import asyncio
+import secrets
 import socket
 import time
 from collections import defaultdict
@@ -18,6 +19,7 @@ from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.frame import Envelope
 from splitserve.rpc.tls import Credentials
 from splitserve.scheduler.core import GroupCore
+from splitserve.scheduler.kv.identity import GENERATION_OFFSET_BITS
 
 GROUP_RESERVED_BYTES = 24 * 2**20  # The inventories and prompts of 200 long sessions.
 
@@ -97,7 +99,7 @@ class GroupServer:
 
     def _start_group(self, start: StartGroup, monotonic_s: float) -> None:
         self._reserve.release_reserve()
-        self.core = GroupCore(start, self, monotonic_s)
+        self.core = GroupCore(start, secrets.randbits(GENERATION_OFFSET_BITS), self, monotonic_s)
         self.tasks.create_task(self._send_ticks())
 
     async def _send_ticks(self) -> None:

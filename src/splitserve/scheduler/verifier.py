@@ -1,7 +1,8 @@
 """Compares the results of mirrored routes, and finds the worker that miscomputed.
 
-Two copies cannot outvote each other. So a disputed sequence is recomputed from its first token,
-and the result on which the routes then agree shows which of the earlier ones was wrong.
+A disputed sequence is first recomputed from its first token, because one copy may have fetched
+another's damaged KV. The result on which the routes then agree shows which of the earlier ones was
+wrong. If they still disagree, a majority of the workers decides, which takes three copies.
 """
 
 from enum import Enum, auto
@@ -17,28 +18,55 @@ class Outcome(Enum):
 
 def compare_output(
     sequence: Sequence, output: Output, lane_count: int, defects: dict[int, str]
-) -> Outcome:
-    """Record one lane's output. Add to `defects` any worker that an agreement shows to be wrong."""
+) -> tuple[Outcome, Output]:
+    """Record one lane's output, and return the agreed one if the outcome is `AGREED`.
+
+    Add to `defects` any worker that the agreement shows to be wrong.
+    """
     sequence.lane_outputs[output.lane] = output
     if len(sequence.lane_outputs) < lane_count:
-        return Outcome.PENDING
+        return Outcome.PENDING, output
     outputs = list(sequence.lane_outputs.values())
     sequence.lane_outputs.clear()
-    if len({(other.token_id, other.digests, other.logprobs) for other in outputs}) > 1:
+    majority = _find_majority(outputs)
+    if len(majority) < len(outputs) and not (majority and sequence.disputed_outputs):
         sequence.disputed_outputs = outputs
-        return Outcome.DISPUTED
+        return Outcome.DISPUTED, output
     while sequence.disputed_outputs:
-        if (worker_id := _find_wrong_worker(sequence.disputed_outputs.pop(), outputs)) is not None:
+        if (worker_id := _find_wrong_worker(sequence.disputed_outputs.pop(), majority)) is not None:
             defects[worker_id] = "its output differed from a recomputation"
-    return Outcome.AGREED
+    for other in outputs:
+        if (hop := _find_differing_hop(other, majority[0])) is not None:
+            defects[other.route[hop]] = "its output differed from the majority's"
+    return Outcome.AGREED, majority[0]
+
+
+def _find_majority(outputs: list[Output]) -> list[Output]:
+    """Return the equal outputs that outvote all others, or an empty list."""
+    for candidate in outputs:
+        hops = [_find_differing_hop(output, candidate) for output in outputs]
+        equal_outputs = [output for output, hop in zip(outputs, hops, strict=True) if hop is None]
+        is_confirmed = all(_is_confirmed(equal_outputs, hop) for hop in hops if hop is not None)
+        if is_confirmed and 2 * len(equal_outputs) > len(outputs):
+            return equal_outputs
+    return []
 
 
 def _find_wrong_worker(earlier: Output, agreed: list[Output]) -> int | None:
-    hops = zip(earlier.route, earlier.digests, agreed[0].digests, strict=False)
-    for hop, (worker_id, digest, expected_digest) in enumerate(hops):
-        if len({output.route[hop] for output in agreed}) == 1:
-            break  # A worker that ran every route only agreed with itself.
-        is_last_hop = hop == len(earlier.route) - 1
-        if digest != expected_digest or (is_last_hop and earlier.logprobs != agreed[0].logprobs):
-            return worker_id
+    hop = _find_differing_hop(earlier, agreed[0])
+    if hop is not None and all(_is_confirmed(agreed, index) for index in range(hop + 1)):
+        return earlier.route[hop]
     return None
+
+
+def _find_differing_hop(output: Output, expected: Output) -> int | None:
+    for hop in range(len(output.route)):
+        if output.digests[hop : hop + 1] != expected.digests[hop : hop + 1]:
+            return hop
+    is_equal = (output.token_id, output.logprobs) == (expected.token_id, expected.logprobs)
+    return None if is_equal else len(output.route) - 1
+
+
+def _is_confirmed(equal_outputs: list[Output], hop: int) -> bool:
+    """While a copy is avoided, routes share a worker, which then only agrees with itself."""
+    return len({output.route[hop] for output in equal_outputs}) > 1

@@ -134,10 +134,14 @@ class WorkerCore:
         is_newer = configuration.version > self.membership.configuration.version
         if not is_newer or not 0 <= configuration.epoch <= _MAX_EPOCH:
             return
+        previous_epoch = self.membership.configuration.epoch
         self.membership.set_configuration(configuration)
         self._steps.drop_fenced_steps()
         if self.replica:
             self.replica.update_peers(now)
+            # A new term fences all earlier frames, and may adopt a dropped block from another copy.
+            if all(member.join_epoch > previous_epoch for member in configuration.members):
+                self.replica.cache.table.tombstones.clear()
 
     def _answer_poll(self, poll: Poll, now: float) -> None:
         table = self.replica.cache.table if self.replica else self._empty_table

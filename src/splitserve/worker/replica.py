@@ -32,6 +32,8 @@ class KvReplica:
                 blocks = [block for copy in copies for block in (copy.source, copy.target.block)]
                 cache.schedule_change(lambda: cache.copy_blocks(copies), blocks)
             case DropBlocks(blocks=dropped):
+                if command.is_final:  # Not deferred, or they could take effect in the next term.
+                    cache.table.add_tombstones(dropped)
                 blocks = [block for block, _ in dropped]
                 cache.schedule_change(lambda: cache.drop_blocks(dropped), blocks)
             case FetchBlocks():

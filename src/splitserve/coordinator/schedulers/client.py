@@ -108,6 +108,7 @@ class GroupTable(dict[int, GroupHandle]):
                         self._settings,
                         self._vocab_size,
                         record.model_fingerprint,
+                        record.min_generations.get(index, 0),
                     )
                 )
 

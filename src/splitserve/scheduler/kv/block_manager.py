@@ -1,13 +1,16 @@
 """Allocates a group's KV blocks, and keeps released ones as a prefix cache."""
 
+import logging
 from collections import OrderedDict
 from collections.abc import Iterable
 
-from splitserve.protocol.ids import generate_ids
 from splitserve.protocol.worker import NO_BLOCK, BlockCopy, BlockHeader
+from splitserve.scheduler.kv.identity import GenerationCounter, hash_content, hash_inputs
 from splitserve.scheduler.kv.inventory import KvInventory
 from splitserve.scheduler.kv.prefix_index import PrefixIndex, PrefixMatch
 from splitserve.scheduler.sequence import Block, Sequence
+
+logger = logging.getLogger(__name__)
 
 
 class BlockManager:
@@ -17,16 +20,20 @@ class BlockManager:
     A sequence reserves blocks up to its maximum length, so it is never preempted.
     """
 
-    def __init__(self, inventory: KvInventory, epoch: int) -> None:
+    def __init__(
+        self, inventory: KvInventory, generations: GenerationCounter, model_fingerprint: str
+    ) -> None:
         self.index = PrefixIndex(inventory)
+        self.generations = generations
         self._inventory = inventory
         self._block_size = inventory.block_size
-        self._generations = generate_ids(epoch)
+        self._model_fingerprint = model_fingerprint
         self._free_indices = list(reversed(range(len(inventory.generations))))
         # Unreferenced blocks, least recently used first. A child always precedes its parent.
         self._cached: OrderedDict[Block, None] = OrderedDict()
         self._blocks_by_tag: dict[int, list[Block]] = {}
         self._reserved_count = 0
+        self._erased_blocks: list[tuple[int, int]] = []
 
     @property
     def available_count(self) -> int:
@@ -79,6 +86,21 @@ class BlockManager:
     def list_blocks(self) -> list[Block]:
         return [block for blocks in self._blocks_by_tag.values() for block in blocks]
 
+    def pop_erased_blocks(self) -> list[tuple[int, int]]:
+        """Return the (block, generation) pairs that were erased since the last call."""
+        blocks, self._erased_blocks = self._erased_blocks, []
+        return blocks
+
+    def has_conflict(self, headers: Iterable[BlockHeader]) -> bool:
+        """Return whether one of `headers` has the generation of a block, but other content."""
+        known = {block.header.generation: block.header for block in self.list_blocks()}
+        return bool(known) and any(known.get(item.generation, item) != item for item in headers)
+
+    def invalidate_all_blocks(self) -> None:
+        """Invalidate every existing generation, including those that are not adopted yet."""
+        self.generations.min_valid = self.generations.next_generation
+        self.invalidate_blocks(self.list_blocks())
+
     def invalidate_blocks(self, blocks: Iterable[Block]) -> None:
         """Keep blocks whose KV may be wrong out of later matches, and erase them once released."""
         for block in blocks:
@@ -97,7 +119,10 @@ class BlockManager:
         adopted: dict[int, Block] = {}
         for header in sorted(headers, key=lambda header: header.generation):
             parent = adopted.get(header.parent_generation)
-            if parent or header.parent == NO_BLOCK:
+            is_rooted = (
+                parent.header.block == header.parent if parent else header.parent == NO_BLOCK
+            )
+            if is_rooted and self.generations.is_adoptable(header.generation):
                 adopted[header.generation] = self._create_block(header, parent)
             else:
                 self._inventory.reset_block(header.block, 0)
@@ -119,12 +144,33 @@ class BlockManager:
         }
 
     def label_blocks(self, sequence: Sequence) -> None:
-        """Make the adopted blocks that hold the tokens of `sequence` available for matching."""
+        """Make the adopted blocks that hold the tokens of `sequence` available for matching.
+
+        The tag only finds the candidates. Those with another content digest are erased.
+        """
+        foreign_blocks = []
         for tagged_block in self._blocks_by_tag.get(sequence.tag, ()):
-            if not tagged_block.tokens:
-                for depth, block in enumerate(tagged_block.list_chain()):
-                    if not block.tokens:
-                        self._label_block(block, sequence, depth)
+            if tagged_block.tokens:
+                continue
+            chain = tagged_block.list_chain()
+            if tagged_block.header.content_digest != self._hash_content(sequence, chain[:-1]):
+                foreign_blocks.append(tagged_block)
+                continue
+            for depth, block in enumerate(chain):
+                if not block.tokens:
+                    self._label_block(block, sequence, depth)
+        if foreign_blocks:
+            logger.warning(
+                "erasing %d KV blocks with tag %d and another content digest",
+                len(foreign_blocks),
+                sequence.tag,
+            )
+            self.invalidate_blocks(foreign_blocks)
+
+    def _hash_content(self, sequence: Sequence, ancestors: list[Block]) -> bytes:
+        if not sequence.inputs_digest:
+            sequence.inputs_digest = hash_inputs(self._model_fingerprint, sequence)
+        return hash_content(sequence.inputs_digest, ancestors)
 
     def _append_block(self, sequence: Sequence) -> None:
         if not self._free_indices:
@@ -132,10 +178,11 @@ class BlockManager:
         parent = sequence.blocks[-1] if sequence.blocks else None
         header = BlockHeader(
             block=self._free_indices.pop(),
-            generation=next(self._generations),
+            generation=self.generations.allocate_generation(),
             parent=parent.header.block if parent else NO_BLOCK,
             parent_generation=parent.header.generation if parent else 0,
             tag=sequence.tag,
+            content_digest=self._hash_content(sequence, sequence.blocks),
         )
         self._inventory.reset_block(header.block, header.generation)
         block = self._create_block(header, parent)
@@ -190,5 +237,7 @@ class BlockManager:
             del self._blocks_by_tag[block.header.tag]
         if block.parent:
             block.parent.child_count -= 1
+        if block.is_erased:
+            self._erased_blocks.append((block.header.block, block.header.generation))
         self._free_indices.append(block.header.block)
         self._inventory.reset_block(block.header.block, 0)

@@ -4,12 +4,12 @@ These are hints: workers check every access themselves, so a wrong hint costs a 
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
-from splitserve.protocol.worker import BLOCK_STATE, SEGMENT, BlockCopy, Route
+from splitserve.protocol.worker import BLOCK_STATE, SEGMENT, BlockCopy, DropBlocks, Route
 from splitserve.scheduler.sequence import Block
 
 
@@ -53,11 +53,16 @@ class KvInventory:
         counts = lengths[:, 0] + (lengths[:, 1:] * follows_full_blocks).sum(axis=1)
         return dict(zip(self._rows, counts.tolist(), strict=True))
 
-    def list_stale_blocks(self, worker_id: int) -> list[tuple[int, int]]:
-        """Return the (block, generation) pairs that a worker holds and no sequence can use."""
+    def plan_drops(self, worker_id: int, next_generation: int) -> Iterator[DropBlocks]:
+        """Yield the commands that erase what a worker holds and no sequence can use."""
         held = self._held_generations[self._rows[worker_id]]
         blocks = np.flatnonzero((held != self.generations) & (held != 0))
-        return list(zip(blocks.tolist(), held[blocks].tolist(), strict=True))
+        drops: defaultdict[bool, list[tuple[int, int]]] = defaultdict(list)
+        for block, generation in zip(blocks.tolist(), held[blocks].tolist(), strict=True):
+            is_final = generation < (int(self.generations[block]) or next_generation)
+            drops[is_final].append((block, generation))
+        for is_final, pairs in drops.items():
+            yield DropBlocks(pairs, is_final)
 
     def apply_states(self, worker_id: int, block_states: bytes) -> None:
         states = np.frombuffer(block_states, BLOCK_STATE)

@@ -22,14 +22,14 @@ from splitserve.tensor.layout import round_up
 from splitserve.worker.kv.blocks import SealedBlock
 
 CHECKPOINT_PATH = Path("kv", "checkpoint")  # The same for every version, so none is left behind.
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 MIN_FREE_BYTES = 256 * 2**20  # The token log may share the disk, and must not find it full.
 
 _MAGIC = b"splitserve-kv"
 _PAGE_BYTES = 4096
 _ZEROING_BYTES = 2**20
 _PREAMBLE = struct.Struct("<16sI16s")  # Magic, version, and a hash of the handle and the layout.
-_ENTRY = struct.Struct("<Q56p")  # A checksum, and a `SealedBlock` in MessagePack.
+_ENTRY = struct.Struct("<Q120p")  # A checksum, and a `SealedBlock` in MessagePack.
 _PUNCH_HOLE = 0x03  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
 _LIBC = ctypes.CDLL(None)
 

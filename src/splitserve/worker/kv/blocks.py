@@ -1,6 +1,6 @@
 """The header and the valid length of each KV block, and the record of their changes."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -45,6 +45,7 @@ class BlockTable:
         self.change_count = change_count
         self.headers: dict[int, BlockHeader] = {}  # Of the blocks in use.
         self.seals = SealTable()
+        self.tombstones: dict[int, int] = {}  # By block: the newest generation that it refuses.
         self.blocks = np.zeros(block_count, BLOCK)
         self._valid_lengths = self.blocks["valid_length"]
         self._changed_at = np.full(block_count, change_count)  # A new pool changes every block.
@@ -62,20 +63,30 @@ class BlockTable:
         return 0 <= block < self.block_count
 
     def can_assign(self, header: BlockHeader) -> bool:
-        """Return whether `header` is well formed and newer than its block's header."""
+        """Return whether `header` is well formed, and newer than the header and the tombstone."""
         return (
             self.is_in_range(header.block)
             and (header.parent == NO_BLOCK or self.is_in_range(header.parent))
             and self.get_generation(header.block) < header.generation <= MAX_GENERATION
+            and self.tombstones.get(header.block, 0) < header.generation
             and 0 <= header.parent_generation <= MAX_GENERATION
         )
 
     def assign_header(self, header: BlockHeader) -> None:
         """Start a new, empty use of a block, unless `can_assign` refuses the header."""
         if self.can_assign(header):
-            self.clear_block(header.block)
-            self.headers[header.block] = header
-            self._write_header(header)
+            self.replace_header(header)
+
+    def replace_header(self, header: BlockHeader) -> None:
+        self.clear_block(header.block)
+        self.headers[header.block] = header
+        self._write_header(header)
+
+    def add_tombstones(self, blocks: Iterable[tuple[int, int]]) -> None:
+        """Make each (block, generation) pair refuse that generation and all older ones."""
+        for block, generation in blocks:
+            if self.is_in_range(block):
+                self.tombstones[block] = max(self.tombstones.get(block, 0), generation)
 
     def preview_headers(self, headers: dict[int, BlockHeader]) -> list[tuple[int, np.void]]:
         """Show `headers` to the compiled rules, until `restore_states` gets the result."""

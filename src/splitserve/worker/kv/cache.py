@@ -65,7 +65,7 @@ class KvCache:
     def commit_step(self, plan: StepPlan) -> tuple[bytes, int]:
         """Return the packed ranges that became valid, and their token count."""
         for header in plan.new_headers.values():
-            self.table.assign_header(header)
+            self.table.replace_header(header)  # Despite a new tombstone: the data is written.
         self.table.extend_blocks(plan.new_extents)
         ranges, token_count = block_rules.label_extents(self.table.blocks, plan.new_extents)
         return ranges.tobytes(), token_count

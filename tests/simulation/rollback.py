@@ -1,0 +1,91 @@
+"""A schedule in which the log loses its latest terms, while the workers keep their KV."""
+
+import numpy as np
+from xxhash import xxh3_64_intdigest
+
+from splitserve.placement.replication import Replication
+from splitserve.protocol.session import GetSession
+from splitserve.worker.kv.blocks import SealedBlock
+from tests.simulation.client import SimulatedClient
+from tests.simulation.model import BLOCK_SIZE, generate_reference
+from tests.simulation.scenarios import WORKER_FAULTS, disturb_network, kill_coordinator
+from tests.simulation.worker import SimulatedWorker
+from tests.simulation.world import World
+
+
+class RestoringWorker(SimulatedWorker):
+    """Starts with the full blocks of the `previous` process, as from a checkpoint."""
+
+    def __init__(self, world, worker_id, previous=None):
+        super().__init__(world, worker_id)
+        self._checkpoints = {}  # By pool handle.
+        if previous and (replica := previous.core.replica):
+            table = replica.cache.table
+            self._checkpoints[replica.cache.handle] = [
+                (header, previous.device.read_kv(np.array([[block, 0, BLOCK_SIZE]])))
+                for block, header in table.headers.items()
+                if table.get_valid_length(block, header.generation) == BLOCK_SIZE
+            ]
+
+    def assign_slot(self, *arguments):
+        super().assign_slot(*arguments)
+        checkpoints, self._checkpoints = self._checkpoints, {}
+        if replica := self.core.replica:
+            for header, data in checkpoints.get(replica.cache.handle, ()):
+                list(
+                    replica.cache.restore_block(SealedBlock(header, xxh3_64_intdigest(data)), data)
+                )
+
+
+class ResumingClient(SimulatedClient):
+    """Replaces `previous`, and first reads its unfinished session in the log from position 0."""
+
+    def __init__(self, world, index, previous):
+        super().__init__(world, index)
+        previous.is_alive, self._numbers = False, previous._numbers
+        self._unfinished_requests = [
+            session.request
+            for session in world.log.sessions.values()
+            if session.request.session_id.startswith(f"{self.name}.") and not session.finish_reason
+        ]
+
+    def start_turn(self):
+        if not self._unfinished_requests:
+            super().start_turn()
+            return
+        self.request, self._received = self._unfinished_requests.pop(), []
+        self._expected = generate_reference(self.request, self._world.shard_count)
+        self._send_session_command(GetSession, True)
+
+
+def roll_back_log(world, backup):
+    """Each worker restarts from its checkpoint or stays live, and some return late."""
+    rng = world.rng
+    world.leader.kill()
+    world.log.restore_backup(backup)
+    world.clients = [ResumingClient(world, *item) for item in enumerate(world.clients)]
+    restart_probability = rng.choice([0, 0.5, 1, 1])
+    for worker_id, worker in enumerate(world.workers):
+        if rng.random() < restart_probability:
+            worker.is_alive = False
+            world.workers[worker_id] = RestoringWorker(world, worker_id, worker)
+        world.workers[worker_id].pause_for(rng.choice([0, 0, 0, 2, 3]))
+
+
+def run_log_rollbacks(seed, replication=Replication.STREAM):
+    """Sessions may be lost with the log, but no token may be wrong, and service returns unaided."""
+    world = World(seed, replication)
+    rng = world.rng
+    world.start_clients()
+    world.engine.run_for(rng.choice([0, 0.5]))
+    backup = world.log.create_backup()
+    world.leader.kill()
+    for _ in range(rng.randint(1, 2)):
+        world.engine.run_for(rng.uniform(1.5, 3))
+        roll_back_log(world, backup)
+        world.engine.run_for(rng.uniform(1.5, 3.5))
+        fault = rng.choice([kill_coordinator, disturb_network, rng.choice(WORKER_FAULTS)])
+        fault(world, rng.choice(world.workers), 0.5)
+    world.engine.run_for(4)
+    world.check_recovery()
+    return world

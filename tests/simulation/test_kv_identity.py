@@ -1,0 +1,101 @@
+"""KV from a lost history of the log, or from a defective worker, never yields a token."""
+
+from dataclasses import replace
+
+import pytest
+
+from splitserve.placement.replication import Replication
+from splitserve.scheduler.kv import block_manager
+from splitserve.scheduler.kv.identity import GenerationCounter
+from tests.simulation.engine import ViolationError
+from tests.simulation.group import SimulatedGroup
+from tests.simulation.model import HashDevice
+from tests.simulation.rollback import run_log_rollbacks
+from tests.simulation.world import World
+
+ROLLBACK_SEEDS = range(40)
+DEFECT_SEEDS = range(8)
+
+
+class MiscomputingDevice(HashDevice):
+    def run_shard(self, shard, is_last, batch):
+        inputs = bytes(byte ^ 1 for byte in batch.inputs)
+        return super().run_shard(shard, is_last, replace(batch, inputs=inputs))
+
+
+def run_rollback_seeds():
+    for seed in ROLLBACK_SEEDS:
+        print(f"seed {seed}")
+        assert run_log_rollbacks(seed).leader.core.get_status().state == "healthy"
+
+
+@pytest.fixture
+def repeated_generations(monkeypatch):
+    """Make the improbable case certain: a repeated term draws the same generation offset."""
+    monkeypatch.setattr(SimulatedGroup, "draw_generation_offset", lambda _: 0)
+
+
+def test_tokens_are_correct_after_log_rollbacks():
+    run_rollback_seeds()
+
+
+def test_tokens_are_correct_after_log_rollbacks_that_repeat_generations(repeated_generations):
+    run_rollback_seeds()
+
+
+def test_rollback_fails_without_content_digests(monkeypatch):
+    monkeypatch.setattr(block_manager, "hash_content", lambda *_: b"")
+    with pytest.raises(ViolationError, match="P1: a token is wrong"):
+        run_rollback_seeds()
+
+
+def test_rollback_fails_without_the_check_of_late_inventories(monkeypatch, repeated_generations):
+    monkeypatch.setattr(block_manager.BlockManager, "has_conflict", lambda *_: False)
+    with pytest.raises(ViolationError, match="P1: a token is wrong"):
+        run_rollback_seeds()
+
+
+def run_takeover_after_defect(seed):
+    """The other workers keep the defective one's KV, because they are paused until a takeover."""
+    world = World(seed, Replication.STREAM, copy_counts=(2,), group_counts=(1,))
+    world.start_clients()
+    world.engine.run_for(1)
+    defective, *others = world.workers[: world.placement.topology.slot_count]
+    for worker in others:
+        worker.pause_for(0.6)
+        worker.device.damage_kv()
+        worker.connection.reset()
+    defective.core.set_defect("its self-test failed")
+    world.engine.run_for(0.4)
+    world.leader.kill()
+    world.kill_worker(defective.worker_id, downtime_s=0.1)
+    world.engine.run_for(3)
+    world.check_recovery()
+    return world
+
+
+@pytest.mark.parametrize("seed", DEFECT_SEEDS)
+def test_invalidated_kv_is_not_adopted_after_a_takeover(seed):
+    assert run_takeover_after_defect(seed).list_groups()[0].blocks.generations.min_valid
+
+
+def test_takeover_fails_without_the_minimum_generation(monkeypatch):
+    monkeypatch.setattr(GenerationCounter, "is_adoptable", lambda *_: True)
+    with pytest.raises(ViolationError, match="P1: a token is wrong"):
+        for seed in DEFECT_SEEDS:
+            run_takeover_after_defect(seed)
+
+
+@pytest.mark.parametrize("seed", DEFECT_SEEDS)
+def test_two_copies_outvote_a_worker_that_always_miscomputes(seed):
+    world = World(seed, Replication.VERIFY, copy_counts=(3,), group_counts=(1,))
+    world.start_clients()
+    worker = world.rng.choice(world.workers[: world.placement.topology.slot_count])
+    worker.device.__class__ = MiscomputingDevice
+    world.engine.run_for(3)
+    workers = world.leader.core.membership.workers
+    assert [index for index, item in workers.items() if item.defect] == [worker.worker_id]
+    assert any(client.token_count for client in world.clients)
+    world.kill_worker(worker.worker_id, downtime_s=0.1)
+    world.engine.run_for(0.2)
+    world.check_recovery()
