@@ -154,7 +154,8 @@ class SimulatedClient(Process):
         self.token_count += len(token_ids)
         check_promise(position == len(self._received), "P1: a token was repeated or skipped")
         check_promise(self._received == self._expected[:position], "P1: a token is wrong")
-        self._check_logprobs(token_ids, position, status.logprobs or b"")
+        if self._command_type is not FinishSession:  # Only a subscription gets log probabilities.
+            self._check_logprobs(token_ids, position, status.logprobs or b"")
         if token_ids:
             gap_s = self.engine.now - (self._token_at or self.engine.now)
             check_promise(gap_s < PROMISED_STALL_S or self._is_paused, "P5: a silent stall")
