@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import functools
+import gc
+import itertools
 import socket
 import ssl
 
@@ -247,3 +249,38 @@ async def test_busy_port_is_a_user_error():
     async with start_server(None) as (port, handler):
         with pytest.raises(UserError, match=f"{HOST}:{port}: address already in use"):
             await Endpoint(bytes, None).listen(HOST, port, handler)
+
+
+@run_on_both_loops
+async def test_cancelled_attempt_logs_no_error(credentials, caplog):
+    async def run_iterations(count):
+        for _ in range(count):
+            await asyncio.sleep(0)
+
+    endpoint = Endpoint(bytes, credentials)
+    gc.collect()
+    caplog.clear()
+    for reset_delay, cancel_delay in itertools.product(range(6), repeat=2):
+        with socket.create_server((HOST, 0)) as listener:
+            address = f"{HOST}:{listener.getsockname()[1]}"
+            attempt = asyncio.create_task(endpoint.connect(address, EchoHandler()))
+            await run_iterations(reset_delay)
+        await run_iterations(cancel_delay)
+        attempt.cancel()
+        await asyncio.gather(attempt, return_exceptions=True)
+        await run_iterations(10)
+    gc.collect()
+    assert "never retrieved" not in caplog.text
+
+
+@run_on_both_loops
+async def test_cancelled_attempt_opens_no_connection(credentials):
+    async with start_server(credentials) as (port, _):
+        handler, earlier_tasks = EchoHandler(), asyncio.all_tasks()
+        endpoint = Endpoint(bytes, credentials)
+        attempt = asyncio.create_task(endpoint.connect(f"{HOST}:{port}", handler))
+        await asyncio.sleep(0)
+        attempt.cancel()
+        await asyncio.wait(asyncio.all_tasks() - earlier_tasks)
+        assert handler.opened.empty()
+        assert handler.closed.empty()

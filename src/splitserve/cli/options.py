@@ -90,7 +90,6 @@ def run_node(coroutine: Coroutine[Any, Any, object]) -> None:
     exit_timer = threading.Timer(THREAD_EXIT_TIMEOUT_S, os._exit, [0])
     with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
         loop = runner.get_loop()
-        loop.set_exception_handler(_handle_loop_error)
         task = loop.create_task(coroutine)
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             loop.add_signal_handler(signal_number, task.cancel)
@@ -114,13 +113,6 @@ def configure_process() -> None:
     # collection, which would otherwise pause the event loop long enough to look like a fault.
     gc.freeze()
     gc.set_threshold(*GC_THRESHOLDS)
-
-
-def _handle_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    # uvloop can leave the future of an interrupted TLS handshake unretrieved, which is harmless.
-    is_plain_future = type(context.get("future")) is asyncio.Future
-    if not (is_plain_future and isinstance(context.get("exception"), ConnectionResetError)):
-        loop.default_exception_handler(context)
 
 
 def _raise_open_file_limit() -> None:

@@ -93,6 +93,7 @@ class Connection(asyncio.BufferedProtocol):
         self._handler = handler
         self._decoder = FrameDecoder(incoming_type)
         self._has_received_data = False
+        self._is_close_requested = False
         self._last_request_id = 0
         self._pending_replies: dict[int, asyncio.Future[Envelope | None]] = {}
         self._closed = asyncio.Event()
@@ -134,6 +135,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def close(self, reason: str = "closed by this node") -> None:
         """Close without waiting for the peer. Frames not yet passed to the kernel are lost."""
+        self._is_close_requested = True
         if self.is_open:
             self._mark_closed(reason)
             self._transport.abort()
@@ -146,6 +148,9 @@ class Connection(asyncio.BufferedProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        if self._is_close_requested:  # The attempt was cancelled, so the handler gets no call.
+            self._transport.abort()
+            return
         self.is_open = True
         self.peer_roles = get_peer_roles(transport.get_extra_info("ssl_object"))
         if peer_name := transport.get_extra_info("peername"):

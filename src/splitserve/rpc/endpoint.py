@@ -49,18 +49,32 @@ class Endpoint:
 
     async def connect(self, address: str, handler: Handler) -> Connection:
         """Connect within `CONNECT_TIMEOUT_S`, or raise `OSError`."""
-        host, port = parse_address(address)
+        connection = Connection(self, self._incoming_type, handler)
+        attempt = asyncio.create_task(self._open_connection(connection, *parse_address(address)))
+        try:
+            # If uvloop is cancelled as the handshake starts, it logs a reset as an unhandled error.
+            error = await asyncio.shield(attempt)
+        except asyncio.CancelledError:
+            connection.close()
+            raise
+        if error:
+            raise error
+        return connection
+
+    async def _open_connection(
+        self, connection: Connection, host: str, port: int
+    ) -> OSError | None:
+        """Return the error instead of raising it, because the caller may have been cancelled."""
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                _, connection = await asyncio.get_running_loop().create_connection(
-                    partial(Connection, self, self._incoming_type, handler),
-                    host,
-                    port,
-                    ssl=self._client_context,
+                await asyncio.get_running_loop().create_connection(
+                    lambda: connection, host, port, ssl=self._client_context
                 )
         except TimeoutError:
-            raise TimeoutError(f"connection attempt timed out ({CONNECT_TIMEOUT_S:g} s)") from None
-        return connection
+            return TimeoutError(f"connection attempt timed out ({CONNECT_TIMEOUT_S:g} s)")
+        except OSError as error:
+            return error
+        return None
 
     async def maintain_connection(
         self, address: str, handler: Handler, on_failure: Callable[[str], None] | None = None
