@@ -17,7 +17,7 @@ def run_plan(*arguments):
 
 
 @pytest.mark.parametrize(
-    ("weights", "session_count"), [("--weight-size=40GB", 22), ("--quantization=q4_k", 21)]
+    ("weights", "session_count"), [("--weight-size=40GB", 21), ("--quantization=q4_k", 21)]
 )
 def test_llama_70b_has_a_kv_shortfall(weights, session_count):
     output = run_plan(*LLAMA_70B, weights, "--sessions=200")
@@ -30,7 +30,7 @@ def test_llama_70b_has_a_kv_shortfall(weights, session_count):
         assert expected in output
 
 
-@pytest.mark.parametrize("remedy", [["--memory=101GB"], ["--groups=10", "--workers=120"]])
+@pytest.mark.parametrize("remedy", [["--memory=102GB"], ["--groups=10", "--workers=120"]])
 def test_suggested_remedy_removes_the_shortfall(remedy):
     assert "shortfall" not in run_plan(*LLAMA_70B, "--weight-size=40GB", "--sessions=200", *remedy)
 
@@ -38,7 +38,7 @@ def test_suggested_remedy_removes_the_shortfall(remedy):
 def test_example_cluster_holds_200_sessions():
     config = f"--config={DEPLOY_DIRECTORY}/cluster.toml"
     output = run_plan(config, "--sessions=200", "--link-speed=40 Mbps")
-    assert "220 fit" in output
+    assert "218 fit" in output
     assert "13.8 Mbit/s" in output  # 2,000 tokens/s of 640 B of activations and 224 B of KV.
 
 

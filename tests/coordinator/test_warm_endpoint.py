@@ -22,7 +22,7 @@ async def test_idle_connection_is_restored_and_then_used_once():
     worker, client, endpoint = Recorder(), Recorder(), WarmEndpoint(None)
     async with await Endpoint(Done, None).listen("127.0.0.1", 0, worker) as server:
         address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
-        task = asyncio.create_task(endpoint.maintain_idle_connections([address]))
+        task = asyncio.create_task(endpoint.maintain_idle_connection(address))
         await wait_until(lambda: worker.connections)
         worker.connections.pop().close()
         await wait_until(lambda: worker.connections and endpoint._idle)

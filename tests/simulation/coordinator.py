@@ -39,12 +39,16 @@ class SimulatedCoordinator(Process):
         self.world = world
         self.term = world.log.start_term()
         self.groups = {}
-        self._join_epochs = {}
         self._connections = {}
         self._entries = []
         self._committed_count = 0
         self._is_committing = False
         record = decode_cluster_record(world.log.cluster_state)
+        self._join_epochs = {
+            worker_id: worker.join_epoch or self.term
+            for worker_id, worker in enumerate(record.workers)
+            if worker.is_member
+        }
         self.core = CoordinatorCore(
             record, self.term, VOCAB_SIZE, world.settings, self, self.engine.now
         )
@@ -180,9 +184,8 @@ class SimulatedCoordinator(Process):
         for entry in entries:
             if isinstance(entry, EpochAdvanced):
                 workers = enumerate(decode_cluster_record(entry.cluster_state).workers)
-                epoch = self.term if entry.epoch == self.term + 1 else entry.epoch
                 self._join_epochs = {
-                    i: self._join_epochs.get(i, epoch) for i, w in workers if w.is_member
+                    i: self._join_epochs.get(i, entry.epoch) for i, w in workers if w.is_member
                 }
         self._entries += entries
         if self._entries:

@@ -9,7 +9,7 @@ from rich.filesize import decimal as format_size
 from rich.table import Table
 
 from splitserve.placement.capacity import Capacity
-from splitserve.placement.planner import MAX_BLOCK_COUNT, Placement, ShardSize
+from splitserve.placement.planner import MAX_BLOCK_COUNT, PLANNED_MEMORY_SHARE, Placement, ShardSize
 
 
 def print_plan(
@@ -63,7 +63,8 @@ def _describe_sessions(capacity: Capacity, sizes: list[ShardSize]) -> Iterator[t
             "workers)"
         )
         if block_count <= MAX_BLOCK_COUNT:
-            text += f", --memory {math.ceil(size.get_total_bytes(block_count) / 1e9)}GB"
+            memory_limit = size.get_total_bytes(block_count) / PLANNED_MEMORY_SHARE
+            text += f", --memory {math.ceil(memory_limit / 1e9)}GB"
         yield "KV shortfall", f"{text} or a lower --ctx-size"
 
 

@@ -2,6 +2,9 @@
 
 import asyncio
 import logging
+from itertools import islice
+
+from msgspec.structs import replace
 
 from splitserve.coordinator.config import CoordinatorConfig
 from splitserve.errors import UserError
@@ -12,7 +15,7 @@ from splitserve.membership.cluster_state import (
 )
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.membership.provisioning.remote_device import RemoteDevice
-from splitserve.placement.planner import WorkerMemory, plan_placement
+from splitserve.placement.planner import Placement, WorkerMemory, plan_placement
 from splitserve.protocol.worker import Hello, WorkerInfo
 from splitserve.rpc.connection import RemoteError, RepliesOnly
 from splitserve.rpc.endpoint import Endpoint, describe_os_error
@@ -31,42 +34,54 @@ async def prepare_cluster_record(
     problems: dict[str, str],
 ) -> ClusterRecord:
     """Meanwhile, `problems` says why each worker that placement waits for is unusable."""
-    model = store.model
-    if stored_state:
-        record = decode_cluster_record(stored_state)
-        if record.model_fingerprint != model.fingerprint:
-            raise UserError(
-                f"the sessions of cluster {config.cluster_name!r} belong to another model than "
-                f"{model.name}; serve that model, or choose a new --cluster-name"
-            )
-        if record.placement.topology == config.topology:
-            record.merge_addresses(config.worker_addresses)
-            return record
-    workers = await _query_workers(config, store, endpoint, hello, problems)
-    placement = plan_placement(
-        config.topology, model.config.layer_count, store.measure_shard, workers
-    )
-    logger.info(
-        "placed layers %s, with KV for %d tokens per group",
-        ", ".join(f"{start}-{end - 1}" for start, end in placement.layer_ranges),
-        placement.block_count * placement.block_size,
-    )
-    return create_cluster_record(model.fingerprint, placement, config.worker_addresses)
+    model, topology = store.model, config.topology
+
+    async def place_model(addresses: dict[str, str], group_count: int) -> Placement:
+        planned = replace(topology, group_count=group_count)
+        members = dict(islice(addresses.items(), planned.slot_count))
+        timeout_s = config.worker_timeout_s
+        workers = await _query_workers(members, timeout_s, store, endpoint, hello, problems)
+        placement = plan_placement(planned, model.config.layer_count, store.measure_shard, workers)
+        logger.info(
+            "placed layers %s, with KV for %d tokens per group",
+            ", ".join(f"{start}-{end - 1}" for start, end in placement.layer_ranges),
+            placement.block_count * placement.block_size,
+        )
+        return replace(placement, topology=topology)
+
+    if not stored_state:
+        placement = await place_model(config.worker_addresses, topology.group_count)
+        return create_cluster_record(model.fingerprint, placement, config.worker_addresses)
+    record = decode_cluster_record(stored_state)
+    if record.model_fingerprint != model.fingerprint:
+        raise UserError(
+            f"the sessions of cluster {config.cluster_name!r} belong to another model than "
+            f"{model.name}; serve that model, or choose a new --cluster-name"
+        )
+    record.merge_addresses(config.worker_addresses)
+    if record.placement.topology == topology:
+        record.measure_shards(store.measure_shard)
+    else:
+        addresses = record.rank_workers(list(config.worker_addresses))
+        groups = record.choose_groups(topology)
+        record.assign_slots(await place_model(addresses, len(groups)), groups, addresses)
+    return record
 
 
 async def _query_workers(
-    config: CoordinatorConfig,
+    addresses: dict[str, str],
+    timeout_s: float,
     store: ModelStore,
     endpoint: Endpoint,
     hello: Hello,
     problems: dict[str, str],
 ) -> list[WorkerMemory]:
-    names = list(config.worker_addresses)[: config.topology.slot_count]
+    names = list(addresses)
     problems.update(dict.fromkeys(names, "it does not answer"))
     infos: dict[str, WorkerInfo] = {}
 
     async def fetch_info(name: str) -> None:
-        connection = await endpoint.connect(config.worker_addresses[name], RepliesOnly())
+        connection = await endpoint.connect(addresses[name], RepliesOnly())
         try:
             infos[name] = await RemoteDevice(connection, hello, store).get_info()
         finally:
@@ -85,13 +100,10 @@ async def _query_workers(
         del problems[name]
 
     try:
-        async with asyncio.timeout(config.worker_timeout_s):
+        async with asyncio.timeout(timeout_s):
             await asyncio.gather(*map(query_worker, names))
     except TimeoutError:
-        details = (
-            f"{name} at {config.worker_addresses[name]} ({problem})"
-            for name, problem in problems.items()
-        )
+        details = (f"{name} at {addresses[name]} ({problem})" for name, problem in problems.items())
         raise UserError(f"cannot use the worker {', '.join(details)}") from None
     names_by_incarnation: dict[int, str] = {}
     for name in names:

@@ -97,7 +97,7 @@ class CoordinatorCore:
             case events.KvPoolReady():
                 self.membership.handle_kv_pool(event)
             case events.WeightsProgress(worker_id, missing_bytes):
-                self.membership.workers[worker_id].missing_weight_bytes = missing_bytes
+                self.membership.handle_progress(worker_id, missing_bytes)
             case events.WeightsReady(worker_id):
                 self.membership.handle_weights(worker_id)
             case events.GroupExited(index):
@@ -130,7 +130,7 @@ class CoordinatorCore:
                 self._labeller.record_adoption(group, chain_lengths)
                 self.admission.requeue_adopted_sequences(group)
             case group_messages.WorkerDefect():
-                self.membership.handle_defect(message)
+                self.membership.handle_defect(group.index, message)
 
     def _handle_gateway_message(self, channel: Channel, message: ChannelMessage) -> None:
         if isinstance(message, Unsubscribe):

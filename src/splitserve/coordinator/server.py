@@ -7,6 +7,7 @@ import logging
 from splitserve.coordinator.config import CoordinatorConfig
 from splitserve.coordinator.election.leader_transfer import PreemptionMonitor
 from splitserve.coordinator.election.warm_endpoint import WarmEndpoint
+from splitserve.coordinator.election.warm_up import follow_cluster_record
 from splitserve.coordinator.gateway_server import GatewayServer
 from splitserve.coordinator.interface import Event
 from splitserve.coordinator.schedulers.client import GroupFailedError
@@ -81,12 +82,12 @@ class CoordinatorServer:
         logger.info("standing by")
         prefetcher = SessionPrefetcher(etcd, self._config.cluster_name)
         endpoint = WarmEndpoint(self._config.credentials)
-        addresses = self._config.worker_addresses.values()
+        warm_up = follow_cluster_record(etcd, self._config.cluster_name, endpoint, self._pool)
         async with asyncio.TaskGroup() as tasks:
             preparations = [
                 tasks.create_task(prefetcher.run()),
                 tasks.create_task(self._reserve.fill_reserve()),
-                tasks.create_task(endpoint.maintain_idle_connections(addresses)),
+                tasks.create_task(warm_up),
             ]
             leadership = await win_election(
                 etcd, self._config.cluster_name, self._config.name, self._preemption.should_preempt

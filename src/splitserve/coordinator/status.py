@@ -128,6 +128,8 @@ def _get_state(membership: Membership, worker: Worker) -> tuple[WorkerState, str
         return "refused" if event.is_refused else "down", event.reason
     if worker.defect:
         return "refused", worker.defect
+    if shortfall := membership.describe_memory_shortfall(worker):
+        return "refused", shortfall
     if not record.is_member:
         return "spare", ""
     if record.mode != "active":

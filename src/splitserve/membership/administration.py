@@ -24,7 +24,10 @@ def change_worker(membership: Membership, change: ChangeWorker, *, has_credentia
         if address and address != records[worker_id].address:
             raise UserError(f"{change.name} is at {records[worker_id].address}: remove it first")
     elif change.action == "add" and address:
-        records[worker_id : worker_id + 1] = [WorkerRecord(change.name, address)]
+        record = WorkerRecord(change.name, address)
+        if worker_id < len(records):  # So that an unchanged --rpc does not revert the address.
+            record.configured_addresses = records[worker_id].configured_addresses
+        records[worker_id : worker_id + 1] = [record]
         membership.add_worker(worker_id)
     else:
         raise UserError(f"there is no worker named {change.name}; adding one takes an address")

@@ -1,14 +1,13 @@
 """The membership and placement that the token log keeps for the next coordinator."""
 
-from collections.abc import Mapping
-from itertools import zip_longest
+from collections.abc import Callable, Iterable, Mapping
 from typing import Literal
 
 import msgspec
 
 from splitserve.errors import check_format_version
-from splitserve.placement.planner import Placement, list_slots
-from splitserve.placement.topology import Slot
+from splitserve.placement.planner import Placement, ShardSize, list_slots
+from splitserve.placement.topology import Slot, Topology
 
 FORMAT_VERSION = 2
 
@@ -22,6 +21,27 @@ class WorkerRecord(msgspec.Struct):
     slot: Slot | None = None  # A fenced worker keeps its slot until a spare takes it.
     is_member: bool = False
     mode: WorkerMode = "active"
+    incarnation: int = 0  # Of the process that last answered at `address`, or 0.
+    join_epoch: int = 0  # At which it last became a member. 0 until a term uses a new placement.
+    configured_addresses: list[str] = []  # All that `--rpc` has given for it, the latest last.
+    fallback_address: str | None = None  # Tried while `address` does not answer.
+
+    def merge_address(self, address: str) -> None:
+        """Apply the address in a coordinator's `--rpc`, if the operator has changed it there.
+
+        An address that was configured earlier is either a move back or an outdated flag. It
+        becomes the fallback, so that the worker's answer decides.
+        """
+        history = self.configured_addresses
+        if history[-1:] == [address]:
+            return
+        self.configured_addresses = [*(other for other in history if other != address), address]
+        if address == self.address:
+            self.fallback_address = None
+        elif address in history or not history:
+            self.fallback_address = address
+        else:
+            self.address, self.fallback_address, self.incarnation = address, None, 0
 
 
 class ClusterRecord(msgspec.Struct):
@@ -31,10 +51,7 @@ class ClusterRecord(msgspec.Struct):
     eviction_count: int = 0
     group_modes: list[GroupMode] = []  # The topology has only the initial number of groups.
     min_generations: dict[int, int] = {}  # By group: KV of an older generation is invalid.
-
-    def __post_init__(self) -> None:
-        if not self.group_modes:
-            self.group_modes = ["active"] * self.placement.topology.group_count
+    defects: dict[int, str] = {}  # By incarnation: why that process is never admitted again.
 
     def list_groups(self) -> list[int]:
         return [index for index, mode in enumerate(self.group_modes) if mode != "removed"]
@@ -42,25 +59,68 @@ class ClusterRecord(msgspec.Struct):
     def list_slots(self) -> list[Slot]:
         return list_slots(self.placement.topology, self.list_groups())
 
+    def list_addresses(self) -> list[str]:
+        return [worker.address for worker in self.workers if worker.mode != "removed"]
+
     def merge_addresses(self, addresses: Mapping[str, str]) -> None:
-        """Update the addresses of known workers, and add the other workers as spares."""
+        """Apply a coordinator's `--rpc`. Workers with unknown names become spares."""
         known = {worker.name: worker for worker in self.workers}
         for name, address in addresses.items():
             if name in known:
-                known[name].address = address
+                known[name].merge_address(address)
             else:
-                self.workers.append(WorkerRecord(name, address))
+                self.workers.append(WorkerRecord(name, address, configured_addresses=[address]))
+
+    def measure_shards(self, measure_shard: Callable[[range], ShardSize]) -> None:
+        """Complete a placement that format version 1 stored."""
+        if not self.placement.shard_sizes:
+            sizes = tuple(measure_shard(range(*layers)) for layers in self.placement.layer_ranges)
+            self.placement = msgspec.structs.replace(self.placement, shard_sizes=sizes)
+
+    def rank_workers(self, configured_names: list[str]) -> dict[str, str]:
+        """Return the workers' addresses by name, in the order in which a new placement uses them.
+
+        The order is that of `--rpc`, then those added at run time, then drained and removed ones.
+        """
+        ranks = {name: rank for rank, name in enumerate(configured_names)}
+        workers = [w for w in self.workers if w.mode != "removed" or w.name in ranks]
+        workers.sort(key=lambda w: (w.mode != "active", ranks.get(w.name, len(ranks))))
+        return {worker.name: worker.address for worker in workers}
+
+    def choose_groups(self, topology: Topology) -> list[int]:
+        """Return the groups of a new placement.
+
+        Changes made at run time are kept, unless `--groups` has changed or the workers are too few.
+        """
+        groups = self.list_groups()
+        worker_count = sum(worker.mode == "active" for worker in self.workers)
+        has_workers = worker_count >= len(list_slots(topology, groups))
+        if has_workers and topology.group_count == self.placement.topology.group_count:
+            return groups
+        return list(range(topology.group_count))
+
+    def assign_slots(self, placement: Placement, groups: list[int], names: Iterable[str]) -> None:
+        """Replace the placement, and fill the slots of `groups` in the order of `names`."""
+        self.placement = placement
+        self.group_modes = [
+            "active" if index in groups else "removed" for index in range(max(groups) + 1)
+        ]
+        slots = dict(zip(names, self.list_slots(), strict=False))
+        for worker in self.workers:
+            worker.slot = slots.get(worker.name)
+            worker.is_member = worker.slot is not None
+            worker.join_epoch = worker.incarnation = 0
+            if worker.is_member:
+                worker.mode = "active"
 
 
 def create_cluster_record(
     model_fingerprint: str, placement: Placement, addresses: Mapping[str, str]
 ) -> ClusterRecord:
-    slots = list_slots(placement.topology, range(placement.topology.group_count))
-    workers = [
-        WorkerRecord(name, address, slot, is_member=slot is not None)
-        for (name, address), slot in zip_longest(addresses.items(), slots)
-    ]
-    return ClusterRecord(model_fingerprint, placement, workers)
+    record = ClusterRecord(model_fingerprint, placement, workers=[])
+    record.merge_addresses(addresses)
+    record.assign_slots(placement, list(range(placement.topology.group_count)), addresses)
+    return record
 
 
 def encode_cluster_record(record: ClusterRecord) -> bytes:

@@ -14,9 +14,9 @@ from splitserve.protocol.worker import Configure, Member
 class Worker:
     worker_id: int
     record: WorkerRecord
-    join_epoch: int
-    incarnation: int = 0  # 0 until it first connects in this term.
-    memory_limit: int = 0
+    dialed_address: str = ""  # The record's address or its fallback.
+    dialed_at: float = 0.0
+    memory_limit: int = 0  # 0 until it first connects in this term.
     disconnection: WorkerDisconnected | None = None  # None while connected.
     defect: str | None = None  # Why this incarnation is never admitted again.
     was_refused: bool = False  # Since it last finished loading, so a new attempt proves nothing.
@@ -25,7 +25,12 @@ class Worker:
     has_weights: bool = False
     missing_weight_bytes: int = 0
     configuration: Configure | None = None
+    is_substitute: bool = False  # It joined a slot that another member still holds.
+    has_stalled: bool = False  # This incarnation was replaced for making no progress.
     alive_at: float = 0.0
+    pool_ready_at: float = 0.0
+    reviewed_at: float = 0.0
+    stalled_s: float = 0.0  # Grows while it neither loads a blob nor is healthy.
     restarted_at: float = -math.inf
 
     @property
@@ -49,8 +54,8 @@ def build_configurations(
 ) -> Iterator[tuple[Worker, Configure]]:
     """`shards` has one group's members. Yield a configuration for each that has its KV pool."""
     members = [
-        Member(worker.worker_id, worker.record.address, worker.incarnation, worker.join_epoch)
-        for worker in shards
+        Member(w.worker_id, w.record.address, w.record.incarnation, w.record.join_epoch)
+        for w in shards
     ]
     for worker, shard in shards.items():
         if worker.pool:

@@ -13,6 +13,9 @@ from splitserve.placement.topology import Slot, Topology
 BLOCK_SIZE = 256
 # Bounds the inventories and the coordinator's memory when a small model has large workers.
 MAX_BLOCK_COUNT = 16_384
+# A kernel or firmware update changes a machine's memory slightly. The remainder absorbs that,
+# because resizing the pools discards all KV. See journal/durable-membership.md.
+PLANNED_MEMORY_SHARE = 0.995
 
 
 class ShardSize(NamedTuple):
@@ -21,6 +24,11 @@ class ShardSize(NamedTuple):
 
     def get_total_bytes(self, block_count: int) -> int:
         return self.weight_bytes + block_count * self.block_bytes
+
+    def plan_block_count(self, memory_limit: int, min_block_count: int) -> int:
+        """Size the KV pool of a worker in which at least `min_block_count` blocks fit."""
+        kv_bytes = int(memory_limit * PLANNED_MEMORY_SHARE) - self.weight_bytes
+        return max(min(kv_bytes // self.block_bytes, MAX_BLOCK_COUNT), min_block_count)
 
 
 class WorkerMemory(NamedTuple):
@@ -36,6 +44,22 @@ class Placement(msgspec.Struct, frozen=True):
     required_bytes: tuple[int, ...]  # Per shard.
     block_count: int
     block_size: int = BLOCK_SIZE
+    shard_sizes: tuple[ShardSize, ...] = ()  # Absent from version 1 of the cluster record.
+
+    def shrink_to_fit(self, shard: int, memory_limit: int) -> "Placement":
+        """Return a placement whose pools fit a worker of `shard` with `memory_limit`.
+
+        It is this placement if that already fits, or if not even one context would.
+        """
+        if memory_limit >= self.required_bytes[shard]:
+            return self
+        size = self.shard_sizes[shard]
+        min_block_count = math.ceil(self.topology.context_length / self.block_size)
+        if memory_limit < size.get_total_bytes(min_block_count):
+            return self
+        block_count = size.plan_block_count(memory_limit, min_block_count)
+        required_bytes = tuple(other.get_total_bytes(block_count) for other in self.shard_sizes)
+        return msgspec.structs.replace(self, required_bytes=required_bytes, block_count=block_count)
 
 
 def list_slots(topology: Topology, groups: Iterable[int]) -> list[Slot]:
@@ -75,11 +99,11 @@ def plan_placement(
     if shortfalls:
         raise UserError("; ".join(shortfalls) + ". Add memory or shards, or lower --ctx-size.")
     block_count = min(
-        min((worker.memory_limit - size.weight_bytes) // size.block_bytes, MAX_BLOCK_COUNT)
+        size.plan_block_count(worker.memory_limit, min_block_count)
         for worker, size in zip(smallest_workers, sizes, strict=True)
     )
     required_bytes = tuple(size.get_total_bytes(block_count) for size in sizes)
-    return Placement(topology, layer_ranges, required_bytes, block_count)
+    return Placement(topology, layer_ranges, required_bytes, block_count, shard_sizes=tuple(sizes))
 
 
 def _count_fitting_layers(

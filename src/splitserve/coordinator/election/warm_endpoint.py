@@ -6,7 +6,6 @@ A worker grants a connection nothing until it carries a `Hello`.
 
 import asyncio
 import contextlib
-from collections.abc import Iterable
 from typing import NoReturn
 
 from splitserve.protocol.worker import FromWorker
@@ -41,10 +40,6 @@ class WarmEndpoint(Endpoint):
         self._idle: dict[str, tuple[Connection, _ReplaceableHandler]] = {}
         self._dial_lock = asyncio.Lock()
 
-    async def maintain_idle_connections(self, addresses: Iterable[str]) -> None:
-        """Run until cancelled, which leaves the connections open for `connect`."""
-        await asyncio.gather(*map(self._maintain_idle_connection, set(addresses)))
-
     def close_idle_connections(self) -> None:
         for connection, _ in self._idle.values():
             connection.close()
@@ -60,7 +55,8 @@ class WarmEndpoint(Endpoint):
             await asyncio.sleep(DIAL_INTERVAL_S)
         return await super().connect(address, handler)
 
-    async def _maintain_idle_connection(self, address: str) -> NoReturn:
+    async def maintain_idle_connection(self, address: str) -> NoReturn:
+        """Run until cancelled, which leaves the connection open for `connect`."""
         while True:
             with contextlib.suppress(OSError):  # The active coordinator reports the worker.
                 handler = _ReplaceableHandler()

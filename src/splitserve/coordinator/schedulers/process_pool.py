@@ -85,9 +85,12 @@ class GroupProcessPool:
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def fill(self) -> None:
-        while len(self._idle) < self._size:
-            self._idle.append(self._start_process())
+        self.grow_to(self._size)
         await asyncio.wait([process.ready for process in self._idle], timeout=READY_TIMEOUT_S)
+
+    def grow_to(self, idle_count: int) -> None:
+        while len(self._idle) < idle_count:
+            self._idle.append(self._start_process())
 
     def take_process(self) -> GroupProcess:
         self._idle = [process for process in self._idle if not process.has_exited]
