@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import os
+import shutil
 from unittest import mock
 
 import pytest
@@ -50,6 +51,20 @@ async def test_checkpoint_is_rewritten_without_dropped_blocks(start_worker, tmp_
     await wait_for_recovery(client)
     contents = client.checkpoint_path.read_bytes()
     assert [data in contents for _, data in blocks] == [True, True, False]
+
+
+async def test_retry_writes_nothing_until_all_blocks_fit(start_worker, tmp_path):
+    write_checkpoint(tmp_path, LAYOUT, blocks := create_blocks(CHAIN, LAYOUT))
+    client = await start_worker(tmp_path)
+    usage = mock.Mock(free=checkpoint_file.MIN_FREE_BYTES + len(blocks[0][1]))
+    with (
+        mock.patch.object(CheckpointFile, "sync_changes", side_effect=DISK_FULL),
+        mock.patch.object(CheckpointFile, "write_blocks") as write_blocks,
+        mock.patch.object(shutil, "disk_usage", return_value=usage),
+    ):
+        await client.set_kv_pool("pool", LAYOUT)
+        await wait_for_problem(client, "MiB free")
+    write_blocks.assert_not_called()
 
 
 async def test_loaded_blobs_are_cached_without_another_download(start_worker, tmp_path):

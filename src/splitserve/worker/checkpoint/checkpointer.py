@@ -113,8 +113,9 @@ class _PoolCheckpoint:
         self._stored = {entry.header.block: entry for entry in entries}
         if cache.is_restoring:
             await self._restore_blocks(file, entries)
-        else:  # An empty write checks the free space.
-            await self._run_blocking(file.write_blocks, [])
+        else:  # Otherwise each retry on a disk that is too small would fill it again.
+            missing_count = len(self._seals.sealed_blocks.keys() - self._stored.keys())
+            await self._run_blocking(file.check_free_space, missing_count)
         await self._run_blocking(store.sync_directory)
         self._seals.changed_blocks.update(self._stored, self._seals.sealed_blocks)
         await self._store_changes(file)

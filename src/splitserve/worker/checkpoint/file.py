@@ -75,10 +75,13 @@ class CheckpointFile:
                 blocks.append((entry, data))
         return blocks
 
-    def write_blocks(self, blocks: Sequence[tuple[SealedBlock, list[bytes]]]) -> None:
-        free_bytes = shutil.disk_usage(self._path.parent).free - len(blocks) * self._slot_bytes
+    def check_free_space(self, block_count: int) -> None:
+        free_bytes = shutil.disk_usage(self._path.parent).free - block_count * self._slot_bytes
         if free_bytes < MIN_FREE_BYTES:
             raise OSError(errno.ENOSPC, f"the disk has less than {MIN_FREE_BYTES >> 20} MiB free")
+
+    def write_blocks(self, blocks: Sequence[tuple[SealedBlock, list[bytes]]]) -> None:
+        self.check_free_space(len(blocks))
         for entry, chunks in blocks:
             block, encoded = entry.header.block, msgspec.msgpack.encode(entry)
             self._write_chunks(self.get_slot_offset(block), chunks)
