@@ -4,6 +4,7 @@ All are one-way. A reply carries the `channel` that the gateway chose for its re
 unique per connection. Every request is safe to repeat, to the same coordinator or to the next.
 """
 
+import time
 from typing import Literal
 
 import msgspec
@@ -214,6 +215,7 @@ class Announcement(Message):
     # If set, `status` omits its shards and workers. They are those of the connection's previous
     # announcement, except for these workers, by index.
     changed_workers: dict[int, WorkerStatus] | None = None
+    unix_time: float = msgspec.field(default_factory=time.time)  # Only to report clock skew.
 
 
 SessionCommand = OpenSession | GetSession | FinishSession | DeleteSession
