@@ -1,8 +1,10 @@
 """The committed backup restores as the runbook describes, and another version is left unchanged."""
 
+import asyncio
 import math
 import shutil
 import tarfile
+import time
 
 import msgspec
 import pytest
@@ -10,8 +12,8 @@ import pytest
 from splitserve.errors import UserError
 from splitserve.gateway.sessions.metadata import get_metadata
 from splitserve.membership.cluster_state import decode_cluster_record, encode_cluster_record
-from splitserve.tokenlog import election
-from splitserve.tokenlog.etcd_messages import RangeResponse, Response, select_key
+from splitserve.tokenlog import election, orphans
+from splitserve.tokenlog.etcd_messages import RangeResponse, Response, select_key, select_prefix
 from splitserve.tokenlog.keys import KeySpace
 from splitserve.tokenlog.member.directory import lock_directory
 from tests.formats import log_sample
@@ -40,6 +42,47 @@ async def test_backup_restores_every_record(directory):
         sessions = await coordinator.log.load_sessions([*expected, "deleted"])
         assert sessions == expected
         assert get_metadata(sessions["running"].request) == log_sample.METADATA
+
+
+@pytest.mark.parametrize("unix_time", [0, 2**32], ids=["clock behind", "clock ahead"])
+async def test_version_1_sessions_expire_one_retention_after_the_upgrade(
+    directory, monkeypatch, unix_time
+):
+    monkeypatch.setattr(time, "time", lambda: unix_time)
+    async with log_sample.start_log_node(directory, "--force-new-cluster") as client:
+        await wait_until(client.get_leader_name)
+        start_time = time.monotonic()
+        async with run_coordinator(client, retention_s=3) as coordinator:
+            await wait_until(lambda: coordinator.expired_tags)
+            assert time.monotonic() - start_time >= 3
+            await coordinator.wait_for_key_counts(index=0, id=0, session=0, chunk=0)
+
+
+async def test_orphaned_version_1_log_is_unchanged_for_the_assumed_retention(
+    directory, monkeypatch
+):
+    def is_upgraded(leader):
+        return leader.value[0] != 1
+
+    async def has_no_chunks():
+        request = select_prefix(keys.chunk_prefix)
+        return not (await client.send_request("kv/range", request, RangeResponse)).kvs
+
+    monkeypatch.setattr(orphans, "ORPHAN_TIMEOUT_S", 0.1)
+    monkeypatch.setattr(orphans, "POLL_INTERVAL_S", 0.05)
+    monkeypatch.setattr(orphans, "MIN_ASSUMED_RETENTION_S", 2)
+    keys = KeySpace("test")
+    async with (
+        log_sample.start_log_node(directory, "--force-new-cluster") as client,
+        asyncio.TaskGroup() as tasks,
+    ):
+        await wait_until(client.get_leader_name)
+        start_time = time.monotonic()
+        collector = tasks.create_task(orphans.OrphanCollector(client, "new", "node", 0.1).run())
+        await asyncio.wait_for(election.watch_leader(client, keys, is_upgraded, 0.05), 60)
+        assert time.monotonic() - start_time >= 2
+        await wait_until(has_no_chunks)
+        collector.cancel()
 
 
 def test_directory_of_another_version_is_refused(directory):

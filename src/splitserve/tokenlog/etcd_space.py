@@ -93,9 +93,8 @@ class EtcdSpaceMonitor:
 
     async def _reclaim_space(self, client: EtcdClient) -> None:
         """The quota limits the size of the file, which only defragmentation reduces."""
-        response = await client.send_request("maintenance/alarm", {"action": "GET"}, _AlarmResponse)
-        alarms = [alarm for alarm in response.alarms if alarm.get("alarm") == "NOSPACE"]
-        if not alarms:  # Another coordinator was first.
+        response = await _list_alarms(client)
+        if not response.alarms:  # Another coordinator was first.
             return
         with contextlib.suppress(EtcdError):  # The revision may be compacted already.
             request: Request = {"revision": response.header.revision, "physical": True}
@@ -105,7 +104,7 @@ class EtcdSpaceMonitor:
                 await self._defragment_member(url)
             except EtcdError as error:  # The other members may be a quorum.
                 logger.warning("defragmentation failed: %s", error)
-        for alarm in alarms:
+        for alarm in (await _list_alarms(client)).alarms:  # Each member raises its own.
             request = alarm | {"action": "DEACTIVATE"}
             await client.send_request("maintenance/alarm", request, Response)
         logger.info("cleared etcd's NOSPACE alarm")
@@ -115,6 +114,11 @@ class EtcdSpaceMonitor:
             for status in await member.get_statuses():
                 if self.usage is None or status.db_size > self.usage.capacity_bytes:
                     await _run_maintenance(member, "maintenance/defragment", {})
+
+
+async def _list_alarms(client: EtcdClient) -> _AlarmResponse:
+    request = {"action": "GET", "alarm": "NOSPACE"}
+    return await client.send_request("maintenance/alarm", request, _AlarmResponse)
 
 
 async def _run_maintenance(client: EtcdClient, path: str, request: Request) -> None:

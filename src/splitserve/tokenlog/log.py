@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import random
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
@@ -229,7 +230,9 @@ class TokenLog:
         self._has_work.set()
 
         await asyncio.sleep(SCAN_DELAY_PER_SESSION_S * len(self._replayed_tags))
-        for prefix in map(self._keys.get_index_prefix, range(BUCKET_COUNT)):
+        # In a fixed order, terms shorter than the scan would never expire the last buckets.
+        buckets = random.sample(range(BUCKET_COUNT), BUCKET_COUNT)
+        for prefix in map(self._keys.get_index_prefix, buckets):
             while self._loading_id_count > READ_GROUP_SIZE:  # Clients wait for these.
                 await asyncio.sleep(SCAN_PAUSE_S)
             async for item in self._scan_prefix(prefix, SCAN_PAGE_SIZE):
