@@ -20,3 +20,9 @@ come from a file in `/run` that the unit deletes; in the unit or the cluster fil
 200 sessions on 40 Mbit/s, it estimates 199 s to restore an empty worker, with no fitted constant. Earlier
 runs measured 170 to 205 s. For Llama-3-70B in 40 GB on 16 GiB workers it finds 22 sessions; an estimate
 with 9 GB of KV per worker had given 21.
+
+## Validation with msgspec
+
+The reader first validated each value through Typer's option objects. One hand-written struct per role would
+have declared every flag twice, so the msgspec types are derived from the commands' signatures instead. The
+result stays a dictionary, because that is the form in which Typer takes defaults.

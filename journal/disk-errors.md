@@ -1,0 +1,25 @@
+# Disk errors on a worker
+
+## Problem
+
+One failed write turned KV checkpoints off until the next pool or restart, and only the worker's log said so. The
+weight cache had the same fault: a blob whose write failed was never written again, and a spare reported blobs as
+staged that it had discarded. The cost appeared only at the next failure, as a recomputation or a download.
+
+## Checkpoints
+
+| Option | Result |
+|---|---|
+| Keep the file and retry the write | Rejected. After an I/O error, erasure may fail too, and a log node may need the space |
+| Delete the file and retry with a backoff | Not enough. A disk that is too small would be filled and emptied every 8 s |
+| The same, but write only once all full blocks fit | Chosen |
+
+The problem is cleared after a complete, synced pass, so the status does not flap with each retry. These options
+were compared by reasoning, not measured.
+
+## Weights
+
+A loaded blob is still in its buffer, so the worker verifies it there and writes it again, with no download. The
+first design had a spare download failed blobs again by itself. That cannot work, because the coordinator serves a
+blob only while its `LoadBlob` is open. So a spare keeps that request open and retries from memory. It holds no
+load slot meanwhile, and can still take a shard. No scheduler polls a spare, so its problem is only in its log.
