@@ -5,6 +5,7 @@ import pytest
 from splitserve.tensor.cpu import CpuDevice
 from splitserve.worker.checkpoint.checkpointer import Checkpointer
 from splitserve.worker.checkpoint.file import CheckpointStore
+from splitserve.worker.lease import ClusterLease
 from splitserve.worker.server import WorkerServer
 from splitserve.worker.weights.blob_store import BlobStore
 from tests.worker.socket_harness import WorkerClient
@@ -22,7 +23,9 @@ async def start_worker(tmp_path):
         device, store = CpuDevice(32 * 2**20, 1), BlobStore(directory, 2**30)
         checkpoint_store = CheckpointStore(directory)
         checkpointer = Checkpointer(checkpoint_store, is_enabled=has_checkpoints)
-        server = WorkerServer(device, store, checkpointer, credentials.get("worker"))
+        server = WorkerServer(
+            device, store, checkpointer, ClusterLease(directory), credentials.get("worker")
+        )
         listener = await server.listen("127.0.0.1", 0)
         tasks.append(asyncio.create_task(server.serve_forever(listener)))
         address = f"127.0.0.1:{listener.sockets[0].getsockname()[1]}"

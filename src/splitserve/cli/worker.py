@@ -69,6 +69,7 @@ def run_worker(
     from splitserve.worker.checkpoint.file import CheckpointStore
     from splitserve.worker.execution.device_thread import DeviceThread, RunnerFactory
     from splitserve.worker.execution.step_time import StepTimeEmulator, parse_step_time
+    from splitserve.worker.lease import ClusterLease
     from splitserve.worker.server import WorkerServer, serve_worker
     from splitserve.worker.weights.blob_store import BlobStore
 
@@ -87,7 +88,13 @@ def run_worker(
 
     device = CpuDevice(memory_limit, threads)
     create_server = partial(
-        WorkerServer, device, store, checkpointer, loaded_credentials, create_runner
+        WorkerServer,
+        device,
+        store,
+        checkpointer,
+        ClusterLease(directory),
+        loaded_credentials,
+        create_runner,
     )
     run_node(serve_worker(create_server, host, port))
 

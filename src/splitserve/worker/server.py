@@ -37,6 +37,7 @@ from splitserve.worker.core import KV_STREAM_DELAY_S, TICK_INTERVAL_S, WorkerCor
 from splitserve.worker.execution.device_thread import DeviceThread, RunnerFactory
 from splitserve.worker.fencing import Origin
 from splitserve.worker.interface import CommandError, RunResult
+from splitserve.worker.lease import ClusterLease
 from splitserve.worker.peers import PeerLinks
 from splitserve.worker.scrubber import Scrubber
 from splitserve.worker.weights.blob_loader import BlobLoader
@@ -60,11 +61,13 @@ class WorkerServer:
         device: Device,
         store: BlobStore,
         checkpointer: Checkpointer,
+        lease: ClusterLease,
         credentials: Credentials | None,
         create_runner: RunnerFactory = DeviceThread,
     ) -> None:
         self._device = device
         self._checkpointer = checkpointer
+        self._lease = lease
         self._endpoint = Endpoint(ToWorker, credentials)
         # Members accept frames by incarnation, so workers outside the group must not learn it.
         self._anonymous_endpoint = Endpoint(ToWorker, credentials, incarnation=0)
@@ -85,11 +88,13 @@ class WorkerServer:
             self._loader,
         )
         self._control: Connection | None = None
+        self._cluster_id = ""  # Of `_control`.
         self._scheduler: Connection | None = None
         self._attachment = AttachScheduler(0, 0, "")  # Of `_scheduler`.
         self._requests: dict[Connection, set[asyncio.Task[None]]] = {}
 
     async def listen(self, host: str, port: int) -> asyncio.Server:
+        self._lease.extend_from(time.monotonic())
         return await self._endpoint.listen(host, port, self)
 
     async def serve_forever(self, listener: asyncio.Server) -> None:
@@ -159,6 +164,8 @@ class WorkerServer:
             self._scheduler = None
         if connection is self._control:
             self._control = None
+            if self._lease.is_held_by(self._cluster_id):
+                self._lease.extend_from(time.monotonic())
             logger.info("lost the coordinator: %s", connection.close_reason)
 
     def _may_control(self, connection: Connection) -> bool:
@@ -230,6 +237,8 @@ class WorkerServer:
             has_left_cluster = self._accept_coordinator(connection, request)
             return partial(self._answer_hello, connection, has_left_cluster)
         if connection is self._control and isinstance(request, DeviceCommand):
+            if self._lease.grant_to(self._cluster_id):
+                asyncio.get_running_loop().run_in_executor(None, self._lease.store_holder)
             if isinstance(request, SetKvPool):
                 self._core.membership.kv_pool = request.handle
             return partial(self._executor.execute_command, request, connection)
@@ -245,13 +254,15 @@ class WorkerServer:
 
     def _accept_coordinator(self, connection: Connection, hello: Hello) -> bool:
         """Make `connection` the control connection. Return whether the worker left a cluster."""
+        if self._control is None:
+            self._lease.check_cluster(hello.cluster_id, time.monotonic())
         superseded = None if self._control is connection else self._control
         has_left_cluster = self._core.handle_hello(hello, has_coordinator=superseded is not None)
         if self._control and (superseded or has_left_cluster):
             self._cancel_requests(self._control)
         if self._control is not connection:
             logger.info("accepted the coordinator of term %d", hello.term)
-        self._control = connection
+        self._control, self._cluster_id = connection, hello.cluster_id
         self._apply_membership()
         return has_left_cluster
 

@@ -1,0 +1,55 @@
+"""Reserves a worker for its cluster while no coordinator of that cluster is connected.
+
+Without it, a second cluster that lists the worker by mistake would take it during every takeover
+and after every reboot.
+"""
+
+import logging
+import math
+from pathlib import Path
+
+from splitserve.worker.interface import CommandError
+
+logger = logging.getLogger(__name__)
+
+LEASE_FILE = "lease-v1"  # The cluster's id. The name carries the format version.
+# Outlasts a takeover and a restart of both coordinators. A renamed cluster waits this long.
+LEASE_DURATION_S = 15.0
+
+
+class ClusterLease:
+    """The cluster that last gave the worker a role, and the end of its exclusive claim."""
+
+    def __init__(self, directory: Path) -> None:
+        self._path = directory / LEASE_FILE
+        self._expires_at = -math.inf
+        try:
+            self._cluster_id = self._path.read_text(errors="replace")
+        except OSError:
+            self._cluster_id = ""
+
+    def check_cluster(self, cluster_id: str, now: float) -> None:
+        """Raise `CommandError` if a cluster other than `cluster_id` holds the lease."""
+        if self._cluster_id not in ("", cluster_id) and now < self._expires_at:
+            raise CommandError(
+                f"cluster_id is {cluster_id!r}, but the worker is in use by cluster "
+                f"{self._cluster_id!r} until that has had no coordinator for {LEASE_DURATION_S:g} s"
+            )
+
+    def is_held_by(self, cluster_id: str) -> bool:
+        return cluster_id == self._cluster_id
+
+    def extend_from(self, now: float) -> None:
+        self._expires_at = now + LEASE_DURATION_S
+
+    def grant_to(self, cluster_id: str) -> bool:
+        """Return whether the holder has changed. The caller then runs `store_holder`."""
+        previous, self._cluster_id = self._cluster_id, cluster_id
+        return previous != cluster_id
+
+    def store_holder(self) -> None:
+        """Write the holder's id, which blocks. A lost or damaged file costs at most one lease."""
+        try:
+            self._path.write_text(self._cluster_id)
+        except OSError as error:
+            logger.warning("cannot write %s: %s", self._path, error.strerror)

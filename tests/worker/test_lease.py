@@ -1,0 +1,42 @@
+"""A second cluster gets a worker only after the first one has been absent for a whole lease."""
+
+import pytest
+
+from splitserve.rpc.connection import RemoteError
+from splitserve.worker.interface import CommandError
+from splitserve.worker.lease import LEASE_DURATION_S, LEASE_FILE, ClusterLease
+from tests.worker.core_harness import LAYOUT
+from tests.worker.socket_harness import WorkerClient, wait_until
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_lease_excludes_other_clusters_until_it_expires(tmp_path, has_restarted):
+    lease = ClusterLease(tmp_path)
+    assert lease.grant_to("first")
+    lease.store_holder()
+    if has_restarted:
+        lease = ClusterLease(tmp_path)
+    lease.extend_from(100)
+    lease.check_cluster("first", 100)
+    with pytest.raises(CommandError, match="in use by cluster 'first'"):
+        lease.check_cluster("second", 99 + LEASE_DURATION_S)
+    lease.check_cluster("second", 100 + LEASE_DURATION_S)
+
+
+async def test_worker_refuses_another_cluster_during_a_takeover(start_worker, tmp_path, caplog):
+    caplog.set_level("INFO")
+    client, path = await start_worker(tmp_path), tmp_path / LEASE_FILE
+    await client.set_kv_pool("pool", LAYOUT)
+    await wait_until(lambda: path.exists() and path.read_text() == "cluster")
+    client.connection.close()
+    await wait_until(lambda: "lost the coordinator" in caplog.text)
+    successor = await WorkerClient(client.address).connect()
+    with pytest.raises(RemoteError, match="in use by cluster 'cluster'"):
+        await successor.send_hello(cluster_id="other")
+    assert (await successor.send_hello(term=2)).kv_pool == "pool"
+
+
+async def test_restarted_worker_waits_for_its_own_cluster(start_worker, tmp_path):
+    (tmp_path / LEASE_FILE).write_text("owner")
+    with pytest.raises(RemoteError, match="in use by cluster 'owner'"):
+        await start_worker(tmp_path)
