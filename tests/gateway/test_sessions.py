@@ -126,7 +126,10 @@ async def test_resume_position_is_validated(harness):
         assert await read_error(response) == (400, "invalid_value")
     response = await harness.send_request("GET", f"{path}?after=1", headers={"Last-Event-ID": "3"})
     await Stream(response, after=3).read_to_position(4)
-    await wait_until(lambda: len(harness.active.subscriptions) == 2)
+    assert len(harness.active.subscriptions) == 1
+    stream.response.close()
+    response.close()
+    await wait_until(lambda: not harness.active.subscriptions)  # No refused request holds it.
 
 
 async def test_cancel_and_delete_end_open_streams(harness):

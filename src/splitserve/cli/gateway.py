@@ -1,5 +1,6 @@
 """`splitserve gateway`."""
 
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -7,6 +8,9 @@ import typer
 
 from splitserve.cli import options
 from splitserve.errors import UserError
+
+# While a thread renders a template, each callback of the event loop waits this long for the GIL.
+GIL_SWITCH_INTERVAL_S = 0.0005
 
 
 def run_gateway(
@@ -56,6 +60,7 @@ def run_gateway(
         ssl_cert_file=ssl_cert_file,
         ssl_key_file=ssl_key_file,
     )
+    sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
     options.run_node(Gateway(settings, load_tokenizer(model)).run())
 
 

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import logging
 import re
-import socket
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -15,7 +14,10 @@ from starlette.exceptions import HTTPException
 
 from splitserve.errors import UserError
 from splitserve.gateway.errors import ApiError
-from splitserve.gateway.middleware import AccessMiddleware, RequestScopeMiddleware
+from splitserve.gateway.http.access import AccessMiddleware
+from splitserve.gateway.http.lifetime import LifetimeMiddleware
+from splitserve.gateway.http.listener import Listener, get_connection_limit
+from splitserve.gateway.limits.request_scope import SharedLimits
 from splitserve.gateway.monitoring.cluster_routes import ClusterRoutes
 from splitserve.gateway.monitoring.dashboard_routes import DashboardRoutes
 from splitserve.gateway.monitoring.monitor import Monitor
@@ -23,17 +25,13 @@ from splitserve.gateway.openai.completion_routes import SessionRoutes
 from splitserve.gateway.openai.response_routes import ResponseRoutes
 from splitserve.gateway.openai.tokenizer_routes import TokenizerRoutes
 from splitserve.gateway.sessions.coordinators import CoordinatorPool
-from splitserve.gateway.sessions.event_stream import HttpProtocol, TokenWriter
 from splitserve.gateway.sessions.operations import SessionClient
 from splitserve.model.request_fields import RequestError
 from splitserve.model.tokenizer import Tokenizer
-from splitserve.rpc.address import create_listen_error, format_address, is_loopback, parse_address
+from splitserve.rpc.address import format_address, is_loopback, parse_address
 from splitserve.rpc.tls import Credentials, require_credentials
 
 logger = logging.getLogger(__name__)
-
-# Longer than the idle timeout of common clients, so that they never reuse a closing connection.
-IDLE_CONNECTION_TIMEOUT_S = 120
 
 _KEY = re.compile("[!-~]+")
 
@@ -80,16 +78,18 @@ class Gateway:
         self._settings = settings
         self._pool = CoordinatorPool(tokenizer.fingerprint)
         self._monitor = Monitor(self._pool)
+        connection_limit = get_connection_limit()
+        limits = SharedLimits(connection_limit, settings.max_body_size)
+        self._sessions = SessionClient(self._pool, tokenizer, self._monitor.metrics)
         config = uvicorn.Config(
-            _create_app(settings, self._pool, self._monitor, tokenizer),
-            http=HttpProtocol,
+            self._create_app(tokenizer, limits),
             ws="none",
             lifespan="off",
             log_config=None,
+            log_level="error",  # Any client could fill the log with warnings of invalid requests.
             access_log=False,
             proxy_headers=False,
             server_header=False,
-            timeout_keep_alive=IDLE_CONNECTION_TIMEOUT_S,
             ssl_certfile=settings.ssl_cert_file,
             ssl_keyfile=settings.ssl_key_file,
         )
@@ -101,8 +101,8 @@ class Gateway:
                 f"with --ssl-key-file {settings.ssl_key_file}: {error}"
             ) from None
         self._server = _HttpServer(config)
-        self._socket = _create_listener(settings.host, settings.port)
-        address = format_address(settings.host, self._socket.getsockname()[1])
+        self._listener = Listener(settings.host, settings.port, self._server, connection_limit)
+        address = format_address(settings.host, self._listener.port)
         self.url = f"{'https' if config.is_ssl else 'http'}://{address}"
         if not config.is_ssl and not is_loopback(settings.host):
             logger.warning("without --ssl-cert-file, API keys and prompts are sent unencrypted")
@@ -115,50 +115,31 @@ class Gateway:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._pool.run(settings.coordinators, settings.credentials))
                 tasks.create_task(self._monitor.run())
-                tasks.create_task(self._server.serve([self._socket]))
+                tasks.create_task(self._server.serve([]))  # It only maintains the Date header.
+                tasks.create_task(self._listener.run())
         finally:
-            for listener in self._server.servers if self._server.started else []:
-                listener.close()
-            self._socket.close()
-            for connection in list(self._server.server_state.connections):
-                connection.transport.abort()
+            self._listener.close()
             await asyncio.gather(*self._server.server_state.tasks)
+            self._sessions.close()
 
-
-def _create_listener(host: str, port: int) -> socket.socket:
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    try:
-        listener = socket.create_server((host, port), family=family)
-    except OSError as error:
-        raise create_listen_error(host, port, error) from None
-    # Connections inherit this. Nagle's algorithm would hold a token back for up to 40 ms.
-    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    return listener
-
-
-def _create_app(
-    settings: GatewaySettings, pool: CoordinatorPool, monitor: Monitor, tokenizer: Tokenizer
-) -> FastAPI:
-    app = FastAPI(
-        openapi_url=None,
-        exception_handlers={
-            ApiError: _handle_api_error,
-            RequestError: _handle_request_error,
-            HTTPException: _handle_routing_error,
-        },
-    )
-    app.state.token_writer = TokenWriter()
-    metrics = monitor.metrics
-    sessions = SessionClient(pool, tokenizer, metrics)
-    SessionRoutes(pool, tokenizer, sessions).add_routes(app.router)
-    ResponseRoutes(pool, tokenizer, sessions).add_routes(app.router)
-    TokenizerRoutes(pool, tokenizer).add_routes(app.router)
-    ClusterRoutes(pool, tokenizer, metrics).add_routes(app.router)
-    DashboardRoutes(monitor).add_routes(app.router)
-    # The middleware added last runs first.
-    app.add_middleware(RequestScopeMiddleware, settings.max_body_size)
-    app.add_middleware(AccessMiddleware, settings.api_keys, settings.admin_key)
-    return app
+    def _create_app(self, tokenizer: Tokenizer, limits: SharedLimits) -> FastAPI:
+        app = FastAPI(
+            openapi_url=None,
+            exception_handlers={
+                ApiError: _handle_api_error,
+                RequestError: _handle_request_error,
+                HTTPException: _handle_routing_error,
+            },
+        )
+        SessionRoutes(self._pool, tokenizer, self._sessions).add_routes(app.router)
+        ResponseRoutes(self._pool, tokenizer, self._sessions).add_routes(app.router)
+        TokenizerRoutes(self._pool, tokenizer).add_routes(app.router)
+        ClusterRoutes(self._pool, tokenizer, self._monitor.metrics).add_routes(app.router)
+        DashboardRoutes(self._monitor).add_routes(app.router)
+        # The middleware added last runs first.
+        app.add_middleware(LifetimeMiddleware, limits)
+        app.add_middleware(AccessMiddleware, self._settings.api_keys, self._settings.admin_key)
+        return app
 
 
 async def _handle_api_error(request: Request, error: ApiError) -> Response:

@@ -1,6 +1,7 @@
 """The routes that describe the model and the cluster, and change its workers."""
 
 import time
+from functools import partial
 from typing import Any, Literal
 
 from fastapi import APIRouter, Request, Response
@@ -8,6 +9,8 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from splitserve.errors import UserError
 from splitserve.gateway.errors import ApiError, JsonResponse
+from splitserve.gateway.limits.request_scope import get_request_scope
+from splitserve.gateway.limits.work_queue import get_work_queue
 from splitserve.gateway.monitoring.metrics import Metrics
 from splitserve.gateway.openai import requests
 from splitserve.gateway.sessions.coordinators import Command, CoordinatorPool
@@ -73,14 +76,17 @@ class ClusterRoutes:
             raise ApiError(503, code, "new sessions cannot be served; /status has the reason")
         return JsonResponse({"state": status.state})
 
-    async def get_metrics(self) -> Response:
-        return Response(generate_latest(self._metrics.registry), media_type=CONTENT_TYPE_LATEST)
+    async def get_metrics(self, request: Request) -> Response:
+        render = partial(generate_latest, self._metrics.registry)
+        return Response(
+            await get_work_queue(request).run_call(render), media_type=CONTENT_TYPE_LATEST
+        )
 
     async def change_worker(self, request: Request, name: str, action: str) -> Response:
         known_action = next((known for known in _WORKER_ACTIONS if known == action), None)
         if known_action is None:
             raise requests.create_value_error("action", "add, drain or remove", action)
-        address = _get_address(requests.parse_body(await request.body() or b"{}"))
+        address = _get_address(requests.parse_body(get_request_scope(request).body or b"{}"))
         command = Command(
             self._pool, lambda channel: ChangeWorker(channel, known_action, name, address)
         )

@@ -1,7 +1,7 @@
 """The objects and stream chunks of OpenAI's completions and chat completions."""
 
-import asyncio
-from collections.abc import Collection, Sequence
+from collections.abc import AsyncIterator, Collection, Sequence
+from functools import partial
 
 import msgspec
 
@@ -10,12 +10,13 @@ from splitserve.gateway.sessions.ids import format_completion_id
 from splitserve.gateway.sessions.metadata import get_prompt_ids
 from splitserve.gateway.sessions.operations import Choice
 from splitserve.gateway.sessions.reader import SessionReader
-from splitserve.model.logprobs import LogprobFormatter, Logprobs
+from splitserve.model.logprobs import LogprobFormatter
 
 END_POSITION = "end"  # In the event id of several choices: this choice's final chunk was sent.
 LOGPROB_BATCH_SIZE = 16  # Tokens formatted in one turn of the event loop.
 
 _encode_json = msgspec.json.Encoder().encode
+_PLACEHOLDER = msgspec.Raw(b"\0")  # JSON has no other null byte.
 
 
 class CompletionEncoder:
@@ -38,15 +39,24 @@ class CompletionEncoder:
         }
         self._templates = [self._build_template(index) for index in range(len(readers))]
 
-    async def build_completion(self, texts: Sequence[str]) -> Json:
-        """Return the response to a request without `stream`."""
+    async def encode_completion(self, texts: Sequence[str]) -> AsyncIterator[bytes]:
+        """Yield `build_completion` with its log probabilities, which can exceed 100 MB."""
+        first_part, *parts = _encode_json(self.build_completion(texts)).split(b"\0")
+        yield first_part
+        for reader, part in zip(self._readers, parts, strict=True):
+            async for logprobs in _encode_logprobs(reader):
+                yield logprobs
+            yield part
+
+    def build_completion(self, texts: Sequence[str]) -> Json:
+        """Return the response to a request without `stream`. Any `logprobs` is a placeholder."""
         choices = []
         for index, reader in enumerate(self._readers):
             token_ids = reader.snapshot.token_ids[: reader.position]
             chunk = self._build_final_chunk(index, texts[index], token_ids)
             self._add_opening_fields(chunk)
-            if formatter := reader.logprob_formatter:
-                chunk["choices"][0]["logprobs"] = await _encode_logprobs(formatter, reader.position)
+            if reader.logprob_formatter:
+                chunk["choices"][0]["logprobs"] = _PLACEHOLDER
             choices += chunk["choices"]
         if self._metadata.chat:
             chunk["object"] = "chat.completion"
@@ -91,13 +101,14 @@ class CompletionEncoder:
             self._ended_indices.add(choice.index)
         # The final chunk never has tokens, so it is the same wherever the stream was resumed.
         events = self._encode_event(self._build_final_chunk(choice.index, "", []))
-        if not is_last:
-            return events
-        if self._metadata.include_usage:
+        if is_last and self._metadata.include_usage:
             usage = self._build_usage()
             totals = {"position": usage["completion_tokens"], "choices": [], "usage": usage}
             events += self._encode_event(self._header | totals)
-        return events + b"data: [DONE]\n\n"
+        return events
+
+    def encode_end(self) -> bytes:
+        return b"data: [DONE]\n\n"
 
     def encode_error(self, error: ApiError) -> bytes:
         return b"data: %b\n\n" % _encode_json(error.build_body())
@@ -120,8 +131,7 @@ class CompletionEncoder:
 
     def _build_template(self, index: int) -> bytes:
         """Return a token chunk's event with `%b` for its id, position, text and token ids."""
-        placeholder = msgspec.Raw(b"\0")  # JSON has no other null byte.
-        data = _encode_json(self._build_chunk(index, placeholder, placeholder, placeholder))
+        data = _encode_json(self._build_chunk(index, _PLACEHOLDER, _PLACEHOLDER, _PLACEHOLDER))
         return b"id: %%b\ndata: %b\n\n" % data.replace(b"%", b"%%").replace(b"\0", b"%b")
 
     def _build_chunk(self, index: int, position: object, text: object, token_ids: object) -> Json:
@@ -163,15 +173,25 @@ class CompletionEncoder:
         }
 
 
-async def _encode_logprobs(formatter: LogprobFormatter, token_count: int) -> Logprobs:
-    """Encode a whole answer's items in batches: it can have 100,000 alternatives."""
-    logprobs = formatter.format_range(0, 0)
-    for start in range(0, token_count, LOGPROB_BATCH_SIZE):
-        end = min(start + LOGPROB_BATCH_SIZE, token_count)
+async def _encode_logprobs(reader: SessionReader) -> AsyncIterator[bytes]:
+    """Yield a choice's `logprobs`: the list with the alternatives in batches, then the others."""
+    formatter = reader.logprob_formatter
+    assert formatter is not None
+    streamed_name = "content" if reader.metadata.chat else "top_logprobs"
+    lists = {name: bytearray() for name in formatter.format_range(0, 0)}
+
+    def encode_batch(start: int) -> None:
+        end = min(start + LOGPROB_BATCH_SIZE, reader.position)
         for name, items in formatter.format_range(start, end).items():
-            logprobs[name] += [msgspec.Raw(_encode_json(item)) for item in items]
-        await asyncio.sleep(0)
-    return logprobs
+            lists[name] += (b"," if start else b"") + _encode_json(items)[1:-1]
+
+    yield b'{"%b":[' % streamed_name.encode()
+    for start in range(0, reader.position, LOGPROB_BATCH_SIZE):
+        await reader.work_queue.run_call(partial(encode_batch, start))
+        yield bytes(lists[streamed_name])
+        lists[streamed_name].clear()
+    del lists[streamed_name]
+    yield b"]%b}" % b"".join(b',"%b":[%b]' % (name.encode(), bytes(lists[name])) for name in lists)
 
 
 def _summarize_choice(reader: SessionReader) -> Json:

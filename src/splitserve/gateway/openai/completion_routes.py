@@ -1,19 +1,24 @@
 """The routes that create completions, and read, cancel and delete their sessions."""
 
 from collections.abc import Sequence
+from functools import partial
 
 from fastapi import APIRouter, Request, Response
+from starlette.responses import StreamingResponse
 
 from splitserve.gateway.errors import JsonResponse
+from splitserve.gateway.limits.request_scope import get_request_scope
+from splitserve.gateway.limits.work_queue import get_work_queue
 from splitserve.gateway.openai import requests
 from splitserve.gateway.openai.completion_encoder import END_POSITION, CompletionEncoder
 from splitserve.gateway.sessions.coordinators import CoordinatorPool
 from splitserve.gateway.sessions.event_stream import EventStream
-from splitserve.gateway.sessions.ids import parse_completion_id
-from splitserve.gateway.sessions.operations import SessionClient, wait_for_texts
+from splitserve.gateway.sessions.ids import create_not_found_error, parse_completion_id
+from splitserve.gateway.sessions.operations import SessionClient
 from splitserve.gateway.sessions.reader import SessionReader
 from splitserve.model.request_fields import get_flag
 from splitserve.model.tokenizer import Tokenizer
+from splitserve.protocol.session import SessionRequest
 
 
 class SessionRoutes:
@@ -54,14 +59,16 @@ class SessionRoutes:
 
         choices = await self._sessions.resume_choices(request, session_ids)
         for choice, position in zip(choices, positions, strict=True):
-            choice.reader.require_stored()
+            _require_readable(choice.reader, len(choices))
             await choice.reader.read_text(position)
             if choice.reader.position != position and (position or not choice.close_if_finished()):
                 expected = f"at most {choice.reader.position} for choice {choice.index}"
                 raise requests.create_value_error(field, expected, position or END_POSITION)
         ended_indices = [index for index, position in enumerate(positions) if position is None]
         encoder = CompletionEncoder([choice.reader for choice in choices], ended_indices)
-        return EventStream(request, [c for c in choices if c.index not in ended_indices], encoder)
+        open_choices = [choice for choice in choices if choice.index not in ended_indices]
+        delete_sessions = partial(self._sessions.delete_delivered_sessions, request, choices)
+        return EventStream(request, open_choices, encoder, delete_sessions)
 
     async def cancel_session(self, request: Request, completion_id: str) -> Response:
         session_ids = parse_completion_id(completion_id)
@@ -76,24 +83,47 @@ class SessionRoutes:
     async def _fetch_sessions(
         self, request: Request, session_ids: Sequence[str]
     ) -> list[SessionReader]:
+        get_request_scope(request).reserve_requests(len(session_ids) - 1)
         readers = [await self._sessions.fetch_session(request, id_) for id_ in session_ids]
         for reader in readers:
-            reader.require_stored()
+            _require_readable(reader, len(readers))
         return readers
 
     async def _create_sessions(self, request: Request, *, chat: bool) -> Response:
-        body = requests.parse_body(await request.body())
-        is_streamed = get_flag(body, "stream")
+        request_scope = get_request_scope(request)
         context_length = await self._pool.get_context_length()
-        session = await requests.parse_completion_request(
-            request, body, self._tokenizer, chat=chat, context_length=context_length
-        )
-        del body  # As Python integers, its token ids take ten times the memory of the prompt.
+
+        def parse_request() -> tuple[bool, SessionRequest]:
+            body = requests.parse_body(request_scope.body)
+            return get_flag(body, "stream"), requests.parse_completion_request(
+                request, body, self._tokenizer, chat=chat, context_length=context_length
+            )
+
+        is_streamed, session = await request_scope.run_in_thread(parse_request)
+        request_scope.release_body()
         choices = await self._sessions.open_choices(request, session)
         encoder = CompletionEncoder([choice.reader for choice in choices])
+        delete_sessions = partial(self._sessions.delete_delivered_sessions, request, choices)
         if is_streamed:
-            return EventStream(request, choices, encoder)
-        return JsonResponse(await encoder.build_completion(await wait_for_texts(choices)))
+            return EventStream(request, choices, encoder, delete_sessions)
+        texts = await self._sessions.collect_texts(request, choices)
+        if session.sampling.logprob_bytes:
+            return StreamingResponse(
+                encoder.encode_completion(texts), media_type="application/json"
+            )
+        return await get_work_queue(request).run_call(
+            lambda: JsonResponse(encoder.build_completion(texts))
+        )
+
+
+def _require_readable(reader: SessionReader, choice_count: int) -> None:
+    """With `store` false, raise a 404 for a response, and for a part of a completion's choices.
+
+    The deletion of any one choice therefore makes all of them unreadable.
+    """
+    metadata = reader.metadata
+    if not metadata.is_stored and (metadata.response or metadata.choice_count != choice_count):
+        raise create_not_found_error(reader.snapshot.request.session_id)
 
 
 def _parse_positions(field: str, text: str, choice_count: int) -> list[int | None]:

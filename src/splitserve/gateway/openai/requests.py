@@ -1,12 +1,10 @@
 """Turns an HTTP request into a `SessionRequest`."""
 
-import asyncio
 import hashlib
 import re
 import reprlib
 import struct
 import time
-from functools import partial
 
 import msgspec
 from starlette.requests import Request
@@ -59,19 +57,14 @@ def check_model(name: object, tokenizer: Tokenizer) -> None:
         raise ApiError(404, "model_not_found", message, "model")
 
 
-async def parse_completion_request(
+def parse_completion_request(
     request: Request, body: Json, tokenizer: Tokenizer, *, chat: bool, context_length: int
 ) -> SessionRequest:
     """Return the session of the first choice."""
     check_model(body.get("model", tokenizer.name), tokenizer)
-    parse = partial(
-        parse_generation, body | {"n": 1}, tokenizer, chat=chat, context_length=context_length
+    generation = parse_generation(
+        body | {"n": 1}, tokenizer, chat=chat, context_length=context_length
     )
-    match body.get("prompt"):
-        case [int(), *_]:  # Checking token ids holds the GIL, so a thread would gain nothing.
-            generation = parse()
-        case _:
-            generation = await asyncio.to_thread(parse)
     return build_session_request(request, body, generation, tokenizer.name, chat=chat)
 
 
@@ -98,6 +91,7 @@ def build_session_request(
         body_digest=_hash_body(body) if idempotency_key else b"",
         choice_count=get_integer(body, "n", 1, 1, MAX_CHOICE_COUNT),
         response=response,
+        store=get_flag(body, "store", default=True),
     )
     return SessionRequest(
         session_id=_select_session_id(tenant, idempotency_key),

@@ -95,8 +95,10 @@ class ResponseEncoder:
         return _encode_event("keepalive", fields, self._next_number - 1)
 
     def encode_finish(self, choice: Choice) -> bytes:
-        skipped_count = self._next_number - _OPENING_EVENT_COUNT - self._reader.position
-        return b"".join(map(self._encode_next_event, self._closing_events[skipped_count:]))
+        return self._encode_closing_events(len(self._closing_events) - 1)
+
+    def encode_end(self) -> bytes:
+        return self._encode_closing_events(len(self._closing_events))
 
     def encode_error(self, error: ApiError) -> bytes:
         # The documented event is flat, but the SDKs raise only if it has an `error` object.
@@ -118,6 +120,10 @@ class ResponseEncoder:
             ("response.output_item.done", {"output_index": 0, "item": response["output"][0]}),
             (f"response.{outcome}", {"response": response}),
         ]
+
+    def _encode_closing_events(self, end_index: int) -> bytes:
+        start_index = self._next_number - _OPENING_EVENT_COUNT - self._reader.position
+        return b"".join(map(self._encode_next_event, self._closing_events[start_index:end_index]))
 
     def _append_text(self, text: str, token_ids: list[int]) -> _Event:
         self._text_parts.append(text)

@@ -1,10 +1,11 @@
 """The routes of OpenAI's Responses API. A response is a chat session with another encoding."""
 
-import asyncio
+from functools import partial
 
 from fastapi import APIRouter, Request, Response
 
 from splitserve.gateway.errors import ApiError, JsonResponse
+from splitserve.gateway.limits.request_scope import get_request_scope
 from splitserve.gateway.openai import requests
 from splitserve.gateway.openai.conversation import restore_messages
 from splitserve.gateway.openai.response_encoder import ResponseEncoder
@@ -17,11 +18,12 @@ from splitserve.gateway.sessions.ids import (
     parse_response_id,
 )
 from splitserve.gateway.sessions.metadata import ResponseMetadata
-from splitserve.gateway.sessions.operations import Choice, SessionClient, wait_for_texts
+from splitserve.gateway.sessions.operations import Choice, SessionClient
 from splitserve.gateway.sessions.reader import SessionReader
 from splitserve.model.request import Message
 from splitserve.model.request_fields import get_flag, require_text
 from splitserve.model.tokenizer import Tokenizer
+from splitserve.protocol.session import SessionRequest
 
 
 class ResponseRoutes:
@@ -39,27 +41,18 @@ class ResponseRoutes:
         router.delete("/v1/responses/{response_id}")(self.delete_response)
 
     async def create_response(self, request: Request) -> Response:
-        tokenizer = self._tokenizer
-        body = requests.parse_body(await request.body())
-        requests.check_model(body.get("model", tokenizer.name), tokenizer)
-        is_streamed = get_flag(body, "stream")
-        context_length = await self._pool.get_context_length()
-        history = await self._fetch_history(request, body.get("previous_response_id"))
-        generation, metadata = await asyncio.to_thread(
-            parse_response_request, body, history, tokenizer, context_length
-        )
-        session = requests.build_session_request(
-            request, body, generation, tokenizer.name, chat=True, response=metadata
-        )
+        is_streamed, session = await self._parse_request(request)
         [choice] = await self._sessions.open_choices(request, session)
+        metadata = choice.reader.metadata.response
+        assert metadata is not None
         if metadata.background:
-            self._move_to_background(choice)
-        encoder = ResponseEncoder(choice.reader, metadata, body.get("instructions") or None)
+            self._sessions.run_in_background(request, choice.reader.snapshot)
+        encoder = await self._create_encoder(choice.reader, metadata)
         if is_streamed:
-            return EventStream(request, [choice], encoder)
+            return self._create_stream(request, choice, encoder)
         if metadata.background:
             return JsonResponse(encoder.build_response(await choice.reader.read_text()))
-        [text] = await wait_for_texts([choice])
+        [text] = await self._sessions.collect_texts(request, [choice])
         return JsonResponse(encoder.build_response(text))
 
     async def retrieve_response(
@@ -76,39 +69,61 @@ class ResponseRoutes:
             raise requests.create_value_error("stream", "true or false", stream)
         reader = await self._sessions.fetch_session(request, session_id)
         if _get_stored_metadata(reader).background:  # The gateway that ran it may have died.
-            metrics = self._sessions.create_metrics(request)
-            self._sessions.run_in_background(reader.snapshot, metrics)
-        return JsonResponse(self._restore_encoder(reader).build_response(await reader.read_text()))
+            self._sessions.run_in_background(request, reader.snapshot)
+        return await self._describe_response(reader)
 
     async def cancel_response(self, request: Request, response_id: str) -> Response:
         session_id = parse_response_id(response_id)
         # A request that gets a 404 must have no effect.
         _get_stored_metadata(await self._sessions.fetch_session(request, session_id))
         reader = await self._sessions.cancel_session(request, session_id)
-        return JsonResponse(self._restore_encoder(reader).build_response(await reader.read_text()))
+        return await self._describe_response(reader)
 
     async def delete_response(self, request: Request, response_id: str) -> Response:
         await self._sessions.delete_sessions(request, [parse_response_id(response_id)])
         return JsonResponse({"id": response_id, "object": "response.deleted", "deleted": True})
 
+    async def _parse_request(self, request: Request) -> tuple[bool, SessionRequest]:
+        """Return `stream` and the session. The body is decoded twice, so that it waits as bytes."""
+        request_scope, tokenizer = get_request_scope(request), self._tokenizer
+
+        def parse_previous_id() -> str | None:
+            body, field = requests.parse_body(request_scope.body), "previous_response_id"
+            requests.check_model(body.get("model", tokenizer.name), tokenizer)
+            return require_text(field, body[field]) if field in body else None
+
+        def parse_session() -> tuple[bool, SessionRequest]:
+            body = requests.parse_body(request_scope.body)
+            generation, metadata = parse_response_request(body, history, tokenizer, context_length)
+            return get_flag(body, "stream"), requests.build_session_request(
+                request, body, generation, tokenizer.name, chat=True, response=metadata
+            )
+
+        previous_id = await request_scope.run_in_thread(parse_previous_id)
+        context_length = await self._pool.get_context_length()
+        history = [] if previous_id is None else await self._fetch_history(request, previous_id)
+        history_size = sum(len(message["content"]) for message in history)
+        result = await request_scope.run_in_thread(parse_session, history_size)
+        request_scope.release_body()
+        return result
+
     async def _resume_stream(
         self, request: Request, session_id: str, starting_after: str | None
     ) -> Response:
         [choice] = await self._sessions.resume_choices(request, [session_id])
-        encoder = self._restore_encoder(choice.reader)
+        metadata = _get_stored_metadata(choice.reader)
+        encoder = await self._create_encoder(choice.reader, metadata)
         if starting_after is not None:
             await encoder.skip_events(requests.parse_position("starting_after", starting_after))
-        if _get_stored_metadata(choice.reader).background:
-            self._move_to_background(choice)
-        return EventStream(request, [choice], encoder)
+        if metadata.background:
+            self._sessions.run_in_background(request, choice.reader.snapshot)
+        return self._create_stream(request, choice, encoder)
 
-    async def _fetch_history(self, request: Request, response_id: object) -> list[Message]:
+    async def _fetch_history(self, request: Request, response_id: str) -> list[Message]:
         """Return a response's messages and answer. As at OpenAI, its instructions are omitted."""
         field = "previous_response_id"
-        if response_id is None:
-            return []
         try:
-            session_id = parse_response_id(require_text(field, response_id))
+            session_id = parse_response_id(response_id)
             reader = await self._sessions.fetch_session(request, session_id)
             metadata = _get_stored_metadata(reader)
         except ApiError as error:
@@ -119,27 +134,37 @@ class ResponseRoutes:
         if reader.finish_reason is None:
             message = f"{field} {response_id} is in progress; wait for its end or cancel it"
             raise ApiError(400, "invalid_value", message, field)
-        messages = restore_messages(reader.snapshot.request, metadata, self._tokenizer)
+        messages = await self._restore_messages(reader, metadata)
         answer = {"role": "assistant", "content": await reader.read_text() + reader.flush_text()}
         return [*messages[int(metadata.has_instructions) :], answer]
 
-    def _move_to_background(self, choice: Choice) -> None:
-        # Both subscriptions receive each token. Only the one that lasts to the end counts it.
-        metrics, choice.subscription.metrics = choice.subscription.metrics, None
-        assert metrics is not None
-        self._sessions.run_in_background(choice.reader.snapshot, metrics)
+    async def _restore_messages(
+        self, reader: SessionReader, metadata: ResponseMetadata
+    ) -> list[Message]:
+        restore = partial(restore_messages, reader.snapshot.request, metadata, self._tokenizer)
+        return await reader.work_queue.run_call(restore)
 
-    def _restore_encoder(self, reader: SessionReader) -> ResponseEncoder:
-        metadata, instructions = _get_stored_metadata(reader), None
+    async def _describe_response(self, reader: SessionReader) -> Response:
+        encoder = await self._create_encoder(reader, _get_stored_metadata(reader))
+        return JsonResponse(encoder.build_response(await reader.read_text()))
+
+    def _create_stream(
+        self, request: Request, choice: Choice, encoder: ResponseEncoder
+    ) -> Response:
+        delete_sessions = partial(self._sessions.delete_delivered_sessions, request, [choice])
+        return EventStream(request, [choice], encoder, delete_sessions)
+
+    async def _create_encoder(
+        self, reader: SessionReader, metadata: ResponseMetadata
+    ) -> ResponseEncoder:
+        instructions = None
         if metadata.has_instructions:
-            messages = restore_messages(reader.snapshot.request, metadata, self._tokenizer)
-            instructions = messages[0]["content"]
+            instructions = (await self._restore_messages(reader, metadata))[0]["content"]
         return ResponseEncoder(reader, metadata, instructions)
 
 
 def _get_stored_metadata(reader: SessionReader) -> ResponseMetadata:
     """Raise a 404 for a completion's session, and for a response created with `store` false."""
-    reader.require_stored()
-    if (metadata := reader.metadata.response) is None:
+    if (metadata := reader.metadata.response) is None or not metadata.store:
         raise create_not_found_error(format_response_id(reader.snapshot.request.session_id))
     return metadata

@@ -1,10 +1,11 @@
 """`/tokenize` and `/detokenize`, in vLLM's format. They need no coordinator."""
 
-import asyncio
+from collections.abc import Callable
 
 from fastapi import APIRouter, Request, Response
 
 from splitserve.gateway.errors import Json, JsonResponse
+from splitserve.gateway.limits.request_scope import get_request_scope
 from splitserve.gateway.openai.requests import check_model, parse_body
 from splitserve.gateway.sessions.coordinators import CoordinatorPool
 from splitserve.model import request as fields
@@ -22,21 +23,26 @@ class TokenizerRoutes:
         router.post("/detokenize")(self.detokenize_ids)
 
     async def tokenize_text(self, request: Request) -> Response:
-        result = await asyncio.to_thread(self._encode_body, await self._read_body(request))
-        context_length = (self._pool.last_active or self._tokenizer).context_length
-        return JsonResponse(result | {"max_model_len": context_length})
+        limits = {"max_model_len": (self._pool.last_active or self._tokenizer).context_length}
+        return await self._convert_body(request, lambda body: self._encode_body(body) | limits)
 
     async def detokenize_ids(self, request: Request) -> Response:
-        body = await self._read_body(request)
+        return await self._convert_body(request, self._decode_body)
+
+    async def _convert_body(self, request: Request, convert: Callable[[Json], Json]) -> Response:
+        request_scope = get_request_scope(request)
+
+        def build_response() -> Response:
+            body = parse_body(request_scope.body)
+            check_model(body.get("model", self._tokenizer.name), self._tokenizer)
+            return JsonResponse(convert(body))
+
+        return await request_scope.run_in_thread(build_response)
+
+    def _decode_body(self, body: Json) -> Json:
         fields.check_fields(body, "tokens", set())
         fields.check_token_ids("tokens", body["tokens"], self._tokenizer.vocab_size)
-        text = await asyncio.to_thread(self._tokenizer.decode_tokens, body["tokens"])
-        return JsonResponse({"prompt": text})
-
-    async def _read_body(self, request: Request) -> Json:
-        body = parse_body(await request.body())
-        check_model(body.get("model", self._tokenizer.name), self._tokenizer)
-        return body
+        return {"prompt": self._tokenizer.decode_tokens(body["tokens"])}
 
     def _encode_body(self, body: Json) -> Json:
         tokenizer = self._tokenizer
@@ -54,5 +60,6 @@ class TokenizerRoutes:
             )
         token_texts = None
         if get_flag(body, "return_token_strs"):
-            token_texts = [tokenizer.decode_tokens([token_id]) for token_id in token_ids]
+            texts = {token_id: tokenizer.decode_tokens([token_id]) for token_id in set(token_ids)}
+            token_texts = [texts[token_id] for token_id in token_ids]
         return {"count": len(token_ids), "tokens": token_ids, "token_strs": token_texts}

@@ -7,8 +7,10 @@ import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 from splitserve.gateway.errors import ApiError
+from splitserve.gateway.sessions.reply_window import ReplyWindow, estimate_snapshot_size
 from splitserve.protocol.announcements import expand_announcement
 from splitserve.protocol.session import (
     Accepted,
@@ -40,9 +42,14 @@ Reply = Accepted | Refused | SessionSnapshot | SessionUpdate
 class Exchange(ABC):
     """A request and its replies. Each attempt has a new channel, so late replies are ignored."""
 
+    tenant = ""
     channel = 0
     attempt_count = 0
     held_s = 0.0  # Time without an active coordinator since the last attempt.
+
+    def estimate_reply_size(self, context_length: int) -> int:
+        """Return the bytes to reserve in the `ReplyWindow`. With 0, the request is never queued."""
+        return estimate_snapshot_size(context_length) if self.tenant else 0
 
     @abstractmethod
     def build_message(self, channel: int) -> FromGateway: ...
@@ -74,6 +81,7 @@ class CoordinatorPool:
         self._highest_term = 0
         self._exchanges: dict[int, Exchange] = {}
         self._channels = itertools.count(1)
+        self._window = ReplyWindow()
 
     async def run(self, addresses: Sequence[str], credentials: Credentials | None) -> None:
         self._coordinator_count = len(addresses)
@@ -142,12 +150,16 @@ class CoordinatorPool:
         exchange.channel = next(self._channels)
         self._exchanges[exchange.channel] = exchange
         if self._active is not None:
-            exchange.attempt_count += 1
             exchange.held_s = 0.0
-            self._active.send_message(exchange.build_message(exchange.channel))
+            size = exchange.estimate_reply_size(
+                self._peers[self._active].announcement.context_length
+            )
+            send = partial(_send_attempt, self._active, exchange)
+            self._window.send_request(exchange.channel, exchange.tenant, size, send)
 
     def close_exchange(self, exchange: Exchange, *, unsubscribe: bool = True) -> None:
         """Ignore further replies. Pass `unsubscribe=False` after the channel's final reply."""
+        self._window.abandon_request(exchange.channel)
         if self._exchanges.pop(exchange.channel, None) and unsubscribe and self._active:
             self._active.send_message(Unsubscribe(exchange.channel))
 
@@ -165,6 +177,7 @@ class CoordinatorPool:
         elif connection is self._active:
             self._peers[connection].silence_s = 0.0
             for reply in message.updates if isinstance(message, SessionUpdates) else [message]:
+                self._window.release_channel(reply.channel)
                 if exchange := self._exchanges.get(reply.channel):
                     exchange.handle_reply(reply)
 
@@ -212,6 +225,7 @@ class CoordinatorPool:
             self._move_exchanges(previous)
 
     def _move_exchanges(self, previous: Connection | None) -> None:
+        self._window = ReplyWindow()
         if previous is not None:
             # It may only be silent, and would otherwise keep generating for these channels.
             for channel in self._exchanges:
@@ -229,7 +243,11 @@ class CoordinatorPool:
 class Command(Exchange):
     """A request with one reply. It is sent on creation and repeated until answered or expired."""
 
-    def __init__(self, pool: CoordinatorPool, build_message: Callable[[int], FromGateway]) -> None:
+    def __init__(
+        self, pool: CoordinatorPool, build_message: Callable[[int], FromGateway], tenant: str = ""
+    ) -> None:
+        """Pass `tenant` if the request makes the coordinator load one of its sessions."""
+        self.tenant = tenant
         self._pool = pool
         self._build_message = build_message
         self._result: asyncio.Future[Reply | ApiError] = asyncio.Future()
@@ -259,6 +277,11 @@ class Command(Exchange):
         self._pool.close_exchange(self, unsubscribe=False)
         if not self._result.cancelled():
             self._result.set_result(result)
+
+
+def _send_attempt(connection: Connection, exchange: Exchange) -> None:
+    exchange.attempt_count += 1
+    connection.send_message(exchange.build_message(exchange.channel))
 
 
 def _list_unreachable_workers(status: ClusterStatus) -> list[str]:

@@ -1,23 +1,24 @@
 """Delivers sessions to a client as server-sent events.
 
-`TokenWriter` writes each token straight to the client's socket, because waking a task and sending
-through ASGI costs more than the write itself (journal/gateway-event-loop.md). The request's task
-does the rest: replay, backpressure, keepalives and the end.
+The tenant's `WorkQueue` writes tokens straight to the client's socket, because waking a task and
+sending through ASGI costs more than the write itself (journal/gateway-event-loop.md). It runs once
+the updates that have arrived are applied, so a gateway that lags sends several tokens per write and
+catches up. The request's task does the rest: backpressure, keepalives and the end.
 """
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Protocol
 
 from starlette.requests import Request
 from starlette.responses import Response
 from starlette.types import Receive, Scope, Send
-from uvicorn.protocols.http.flow_control import FlowControl
-from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
 from splitserve.gateway.errors import ApiError
+from splitserve.gateway.http.connection import get_connection
+from splitserve.gateway.limits.work_queue import get_work_queue
 from splitserve.gateway.sessions.operations import Choice
 
 KEEPALIVE_INTERVAL_S = 1.0
@@ -28,14 +29,6 @@ _HEADERS = [
     (b"cache-control", b"no-store"),
     (b"x-accel-buffering", b"no"),
 ]
-
-
-class HttpProtocol(HttpToolsProtocol):
-    """Adds the connection's `transport` and `flow_control` to `request.state`."""
-
-    def on_message_begin(self) -> None:
-        super().on_message_begin()
-        self.scope["state"].update(transport=self.transport, flow_control=self.flow)
 
 
 class EventEncoder(Protocol):
@@ -50,38 +43,29 @@ class EventEncoder(Protocol):
         """Encode a keepalive, with the reason if the choice is paused."""
 
     def encode_finish(self, choice: Choice) -> bytes:
-        """Encode the end of the choice, and after the last choice, the end of the stream."""
+        """Encode the end of the choice, and after the last choice, the rest of the answer."""
+
+    def encode_end(self) -> bytes:
+        """Encode the last event of the stream."""
 
     def encode_error(self, error: ApiError) -> bytes: ...
 
 
-class TokenWriter:
-    """Writes the new tokens of all streams, once the updates that have arrived are applied.
-
-    A gateway that lags therefore sends several tokens per write and catches up. With one write per
-    update, its lag would grow without limit. No timer is involved, and no token waits for another.
-    """
-
-    def __init__(self) -> None:
-        self._changed_choices: dict[Choice, EventStream] = {}
-
-    def schedule_write(self, choice: Choice, stream: "EventStream") -> None:
-        if not self._changed_choices:
-            asyncio.get_running_loop().call_soon(self._write_tokens)
-        self._changed_choices[choice] = stream
-
-    def _write_tokens(self) -> None:
-        changed, self._changed_choices = self._changed_choices, {}
-        for choice, stream in changed.items():
-            stream.write_tokens(choice)
-
-
 class EventStream(Response):
-    def __init__(self, request: Request, choices: Sequence[Choice], encoder: EventEncoder) -> None:
+    def __init__(
+        self,
+        request: Request,
+        choices: Sequence[Choice],
+        encoder: EventEncoder,
+        delete_sessions: Callable[[], asyncio.Future[None]],
+    ) -> None:
+        """`delete_sessions` is called once an answer with `store` false has been delivered."""
         super().__init__()
-        self._transport: asyncio.Transport = request.state.transport
-        self._flow_control: FlowControl = request.state.flow_control
-        self._token_writer: TokenWriter = request.app.state.token_writer
+        self._connection = get_connection(request)
+        self._transport, self._flow_control = self._connection.transport, self._connection.flow
+        self._work_queue = get_work_queue(request)
+        self._delete_sessions = delete_sessions
+        self._is_stored = choices[0].reader.metadata.is_stored
         self._choices = list(choices)  # Those that have not ended.
         self._encoder = encoder
         self._has_work = asyncio.Event()
@@ -90,12 +74,19 @@ class EventStream(Response):
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         await send({"type": "http.response.start", "status": 200, "headers": _HEADERS})
-        self._write_events(b"".join(map(self._encoder.encode_start, self._choices)))
         for choice in self._choices:
-            choice.subscription.on_change = partial(self._token_writer.schedule_write, choice, self)
+            encode = partial(self._encoder.encode_start, choice)
+            self._write_events(await self._work_queue.run_call(encode))
+        for choice in self._choices:
+            write = partial(self._write_tokens, choice)
+            choice.subscription.on_change = partial(self._work_queue.schedule_call, write)
         self._check_idle_time()
         try:
             last_events = await self._write_until_finished()
+            if not self._is_stored:
+                await self._deliver_and_delete(last_events)
+                last_events = b""
+            last_events += self._encoder.encode_end()
         except ApiError as error:
             last_events = self._encoder.encode_error(error)
         finally:
@@ -103,7 +94,24 @@ class EventStream(Response):
             self._has_ended = True
         await send({"type": "http.response.body", "body": last_events})
 
-    def write_tokens(self, choice: Choice) -> None:
+    async def _deliver_and_delete(self, events: bytes) -> None:
+        """Delete the sessions after the client has received `events`, and before the stream ends.
+
+        Wherever the gateway dies, a client without the whole answer can resume, and a client with
+        the end of the stream knows that the answer is gone.
+        """
+        if self._transport.is_closing():
+            await asyncio.Future()  # Nothing more can be delivered. The disconnect cancels this.
+        self._write_events(events)
+        try:
+            await self._connection.wait_for_acknowledgement()
+        except asyncio.CancelledError:
+            if self._connection.is_acknowledged:  # The client closed after the final chunk.
+                self._delete_sessions()
+            raise
+        await self._delete_sessions()
+
+    def _write_tokens(self, choice: Choice) -> None:
         """Write the next tokens if the socket can take them. Wake the task for anything else."""
         reader = choice.reader
         if reader.has_unread_tokens and not self._flow_control.write_paused:
@@ -127,8 +135,7 @@ class EventStream(Response):
             for choice in tuple(self._choices):
                 pause_reason = choice.reader.snapshot.pause_reason
                 if choice.reader.has_unread_tokens:
-                    self.write_tokens(choice)
-                    self._has_work.set()
+                    choice.subscription.on_change()
                 elif choice.close_if_finished():
                     self._choices.remove(choice)
                     events = self._encoder.encode_finish(choice)
@@ -138,8 +145,6 @@ class EventStream(Response):
                 elif is_idle or pause_reason != choice.reported_pause_reason:
                     self._write_events(self._encoder.encode_status(choice))
                     choice.reported_pause_reason = pause_reason
-            if self._has_work.is_set():
-                await asyncio.sleep(0)  # A long replay must not starve the other streams.
             await self._has_work.wait()
 
     def _check_idle_time(self) -> None:

@@ -41,6 +41,12 @@ class SessionMetadata(msgspec.Struct, frozen=True):
     choice_count: int = 1
     response: ResponseMetadata | None = None
     version: Literal[1] = 1
+    store: bool = True  # Of a completion. It affects no token, so version 1 readers may skip it.
+
+    @property
+    def is_stored(self) -> bool:
+        """Whether the session is kept once its answer has been delivered."""
+        return self.response.store if self.response else self.store
 
 
 def get_metadata(request: SessionRequest) -> SessionMetadata:

@@ -7,11 +7,15 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 from starlette.requests import Request
 
-from splitserve.gateway.errors import ApiError
+from splitserve.gateway.errors import RETRY_AFTER_S, ApiError
+from splitserve.gateway.limits.request_scope import get_request_scope
+from splitserve.gateway.limits.work_queue import get_work_queue
 from splitserve.gateway.monitoring.metrics import Metrics, RequestMetrics
 from splitserve.gateway.openai.requests import check_repeated_request
 from splitserve.gateway.sessions.coordinators import Command, CoordinatorPool
+from splitserve.gateway.sessions.feed import SessionFeed, SessionKey
 from splitserve.gateway.sessions.ids import create_not_found_error, derive_session_id
+from splitserve.gateway.sessions.metadata import get_metadata
 from splitserve.gateway.sessions.reader import SessionReader
 from splitserve.gateway.sessions.subscription import Subscription
 from splitserve.model.tokenizer import Tokenizer
@@ -47,7 +51,7 @@ class Choice:
         return finish_reason is not None
 
 
-async def wait_for_texts(choices: Sequence[Choice]) -> list[str]:
+async def _wait_for_texts(choices: Sequence[Choice]) -> list[str]:
     """Read each choice to its end. All advance together, so that each stops at its stop string."""
     changed = asyncio.Event()
     texts = [""] * len(choices)
@@ -73,11 +77,18 @@ class SessionClient:
         self._tokenizer = tokenizer
         self._metrics = metrics
         self._background_ids: set[str] = set()
+        self._feeds: dict[SessionKey, SessionFeed] = {}
+        self._deletions: set[asyncio.Task[None]] = set()
+
+    def close(self) -> None:
+        for deletion in self._deletions:
+            deletion.cancel()
 
     async def open_choices(self, request: Request, session: SessionRequest) -> list[Choice]:
         """Create `session` and one more session for each further choice, unless they exist."""
-        subscription = self._create_subscription(request, session.session_id, session)
-        first = await self._wait_for_choice(0, subscription)
+        get_request_scope(request).reserve_requests(get_metadata(session).choice_count - 1)
+        subscription = self._subscribe_for_request(request, session.session_id, session)
+        first = await self._wait_for_choice(request, 0, subscription)
         # A repeated request may have drawn another seed, so the rest derive from the stored one.
         stored = first.reader.snapshot.request
         check_repeated_request(session, stored)
@@ -86,9 +97,9 @@ class SessionClient:
             session_id = derive_session_id(stored.session_id, index)
             sampling = replace(stored.sampling, seed=(stored.sampling.seed + index) % 2**64)
             sibling = replace(stored, session_id=session_id, sampling=sampling)
-            subscriptions[index] = self._create_subscription(request, session_id, sibling)
+            subscriptions[index] = self._subscribe_for_request(request, session_id, sibling)
         try:
-            others = [await self._wait_for_choice(*item) for item in subscriptions.items()]
+            others = [await self._wait_for_choice(request, *item) for item in subscriptions.items()]
         except ApiError as error:
             # The client gets no id, so it could neither resume nor delete the admitted choices.
             if error.status == 429 and "Idempotency-Key" not in request.headers:
@@ -100,17 +111,26 @@ class SessionClient:
         return [first, *others]
 
     async def resume_choices(self, request: Request, session_ids: Sequence[str]) -> list[Choice]:
-        subscriptions = [self._create_subscription(request, id_) for id_ in session_ids]
-        return [await self._wait_for_choice(*item) for item in enumerate(subscriptions)]
+        get_request_scope(request).reserve_requests(len(session_ids) - 1)
+        subscriptions = [self._subscribe_for_request(request, id_) for id_ in session_ids]
+        return [await self._wait_for_choice(request, *item) for item in enumerate(subscriptions)]
+
+    async def collect_texts(self, request: Request, choices: Sequence[Choice]) -> list[str]:
+        """Return the whole answers, for a request without `stream`."""
+        texts = await _wait_for_texts(choices)
+        if not choices[0].reader.metadata.is_stored:
+            # The client has seen no token, so if the response is lost, a retry can generate anew.
+            await self.delete_delivered_sessions(request, choices)
+        return texts
 
     async def fetch_session(self, request: Request, session_id: str) -> SessionReader:
         """Return the committed state, without making the session generate."""
         command = self._send_command(request, session_id, GetSession, subscribe=False)
-        return await self._wait_for_reader(command)
+        return await self._wait_for_reader(request, command)
 
     async def cancel_session(self, request: Request, session_id: str) -> SessionReader:
         command = self._send_command(request, session_id, FinishSession, reason="cancelled")
-        return await self._wait_for_reader(command)
+        return await self._wait_for_reader(request, command)
 
     async def delete_sessions(self, request: Request, session_ids: Sequence[str]) -> None:
         """Raise a 404 only if none exists, so that an interrupted deletion can be repeated."""
@@ -127,37 +147,65 @@ class SessionClient:
         if missing_count == len(session_ids):
             raise create_not_found_error(session_ids[0])
 
-    def run_in_background(self, snapshot: SessionSnapshot, metrics: RequestMetrics) -> None:
+    def delete_delivered_sessions(
+        self, request: Request, choices: Sequence[Choice]
+    ) -> asyncio.Future[None]:
+        """Start a deletion that outlasts the request and any outage, for `store` false."""
+        # The first choice is last, because a repeated request derives the others from its seed.
+        session_ids = [choice.reader.snapshot.request.session_id for choice in reversed(choices)]
+        deletion = asyncio.create_task(self._delete_with_retries(request, session_ids))
+        self._deletions.add(deletion)
+        deletion.add_done_callback(self._deletions.remove)
+        return asyncio.shield(deletion)
+
+    def run_in_background(self, request: Request, snapshot: SessionSnapshot) -> None:
         """Stay subscribed until the session ends, so that it generates without a client."""
         session_id = snapshot.request.session_id
         if snapshot.finish_reason is not None or session_id in self._background_ids:
             return
         self._background_ids.add(session_id)
-        subscription = Subscription(self._pool, metrics, session_id, snapshot.request.tenant)
+        subscription = self._subscribe_to_session(request, session_id)
 
         def release_if_ended() -> None:
             if subscription.finish_reason:
-                metrics.record_finish(subscription.finish_reason)
+                subscription.finish_session(subscription.finish_reason)
             if subscription.finish_reason or subscription.error:
                 subscription.close()
-                self._background_ids.remove(session_id)
+                self._background_ids.discard(session_id)
 
         subscription.on_change = release_if_ended
+        release_if_ended()
 
-    def create_metrics(self, request: Request) -> RequestMetrics:
-        return RequestMetrics(self._metrics, request.state.start_time)
+    async def _delete_with_retries(self, request: Request, session_ids: Sequence[str]) -> None:
+        while True:
+            commands = [self._send_command(request, id_, DeleteSession) for id_ in session_ids]
+            replies = (command.wait_for_reply() for command in commands)
+            results = await asyncio.gather(*replies, return_exceptions=True)
+            if not any(isinstance(result, ApiError) and result.is_retryable for result in results):
+                return
+            await asyncio.sleep(RETRY_AFTER_S)
 
-    def _create_subscription(
+    def _subscribe_to_session(
         self, request: Request, session_id: str, session: SessionRequest | None = None
     ) -> Subscription:
-        metrics = self.create_metrics(request)
-        subscription = Subscription(self._pool, metrics, session_id, request.state.tenant, session)
-        request.state.resources.callback(subscription.close)
+        metrics = RequestMetrics(self._metrics, request.state.start_time)
+        key = SessionKey(request.state.tenant, session_id)
+        return Subscription(self._pool, self._feeds, get_work_queue(request), metrics, key, session)
+
+    def _subscribe_for_request(
+        self, request: Request, session_id: str, session: SessionRequest | None = None
+    ) -> Subscription:
+        subscription = self._subscribe_to_session(request, session_id, session)
+        get_request_scope(request).callback(subscription.close)
         return subscription
 
-    async def _wait_for_choice(self, index: int, subscription: Subscription) -> Choice:
+    async def _wait_for_choice(
+        self, request: Request, index: int, subscription: Subscription
+    ) -> Choice:
         snapshot = await subscription.wait_for_snapshot()
-        return Choice(index, subscription, SessionReader(snapshot, self._tokenizer))
+        return Choice(
+            index, subscription, SessionReader(snapshot, self._tokenizer, get_work_queue(request))
+        )
 
     def _send_command(
         self,
@@ -171,7 +219,7 @@ class SessionClient:
             self._pool, lambda channel: message_type(channel, session_id, tenant, **fields)
         )
 
-    async def _wait_for_reader(self, command: Command) -> SessionReader:
+    async def _wait_for_reader(self, request: Request, command: Command) -> SessionReader:
         snapshot = await command.wait_for_reply()
         assert isinstance(snapshot, SessionSnapshot)
-        return SessionReader(snapshot, self._tokenizer)
+        return SessionReader(snapshot, self._tokenizer, get_work_queue(request))

@@ -1,8 +1,8 @@
 """Reads a session's tokens as text."""
 
-import asyncio
+from functools import partial
 
-from splitserve.gateway.sessions.ids import create_not_found_error, format_response_id
+from splitserve.gateway.limits.work_queue import WorkQueue
 from splitserve.gateway.sessions.metadata import get_metadata, get_prompt_ids
 from splitserve.model.logprobs import LogprobFormatter
 from splitserve.model.tokenizer import Tokenizer
@@ -18,7 +18,10 @@ class SessionReader:
     functions of the log alone, and the same on every gateway and after every resume.
     """
 
-    def __init__(self, snapshot: SessionSnapshot, tokenizer: Tokenizer) -> None:
+    def __init__(
+        self, snapshot: SessionSnapshot, tokenizer: Tokenizer, work_queue: WorkQueue
+    ) -> None:
+        self.work_queue = work_queue
         self.snapshot = snapshot
         self.metadata = get_metadata(snapshot.request)
         self.position = 0
@@ -51,11 +54,6 @@ class SessionReader:
     def prompt_length(self) -> int:
         return len(get_prompt_ids(self.snapshot.request))
 
-    def require_stored(self) -> None:
-        """Raise a 404 for a response that was created with `store` false."""
-        if (response := self.metadata.response) and not response.store:
-            raise create_not_found_error(format_response_id(self.snapshot.request.session_id))
-
     def read_batch(self, max_count: int = BATCH_SIZE) -> tuple[str, list[int]]:
         start, decoder = self.position, self._decoder
         token_ids = self.snapshot.token_ids[start : start + max_count]
@@ -72,9 +70,9 @@ class SessionReader:
         end_position = self.snapshot.request.max_tokens if end_position is None else end_position
         text = ""
         while self.has_unread_tokens and self.position < end_position:
-            text += self.read_batch(min(BATCH_SIZE, end_position - self.position))[0]
-            if self.has_unread_tokens:
-                await asyncio.sleep(0)
+            read = partial(self.read_batch, min(BATCH_SIZE, end_position - self.position))
+            new_text, _ = await self.work_queue.run_call(read)
+            text += new_text
         return text
 
     def flush_text(self) -> str:

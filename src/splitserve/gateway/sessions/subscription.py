@@ -1,190 +1,125 @@
-"""A gateway's copy of one session's committed tokens, kept current across failovers."""
+"""Lets all readers of a session on this gateway share one `SessionFeed`."""
 
 import asyncio
-import contextlib
 import time
 from collections.abc import Callable
+from functools import partial
 
 from splitserve.gateway.errors import ApiError
+from splitserve.gateway.limits.work_queue import WorkQueue
 from splitserve.gateway.monitoring.metrics import RequestMetrics
-from splitserve.gateway.sessions.coordinators import Command, CoordinatorPool, Exchange, Reply
-from splitserve.protocol.session import (
-    FinishSession,
-    GetSession,
-    OpenSession,
-    Refused,
-    SessionRequest,
-    SessionSnapshot,
-    SessionUpdate,
-)
+from splitserve.gateway.sessions.coordinators import Command, CoordinatorPool
+from splitserve.gateway.sessions.feed import SessionFeed, SessionKey
+from splitserve.protocol.session import SessionRequest, SessionSnapshot, SessionUpdate
 
-RESUBSCRIBE_DELAY_S = 0.25
 SNAPSHOT_TIMEOUT_S = 5.0
 STATUS_CHECK_INTERVAL_S = 0.5
 
 
-class Subscription(Exchange):
-    """Applies updates to `snapshot` in place, and then calls `on_change`.
-
-    There is no queue: a reader keeps its own position in `snapshot.token_ids`, so a slow one costs
-    no more memory than a fast one and never delays the connection to the coordinator.
-    """
+class Subscription:
+    """One reader's reference to a feed. `on_change` is called after each change of the feed."""
 
     def __init__(
         self,
         pool: CoordinatorPool,
-        metrics: RequestMetrics | None,
-        session_id: str,
-        tenant: str,
+        feeds: dict[SessionKey, SessionFeed],
+        work_queue: WorkQueue,
+        metrics: RequestMetrics,
+        key: SessionKey,
         request: SessionRequest | None = None,
     ) -> None:
-        """With `request`, create the session unless it exists."""
+        """`feeds` has the gateway's open feeds. With `request`, create a missing session."""
         self.on_change: Callable[[], None] = _ignore_change
-        self.error: ApiError | None = None  # Final: no update follows it.
-        self.metrics = metrics
         self._pool = pool
-        self._session_id = session_id
-        self._tenant = tenant
-        self._request = request
-        self._snapshot: SessionSnapshot | None = None
-        self._retry_timer: asyncio.TimerHandle | None = None
-        pool.send_exchange(self)
+        self._feeds = feeds
+        self._key = key
+        self._is_opening = request is not None
+        self._create_feed = partial(SessionFeed, pool, work_queue, metrics, key, request)
+        # A feed that predates this request may lag, or have a session that was deleted since.
+        self._is_feed_older = key in feeds
+        self._join_feed()
 
     @property
     def finish_reason(self) -> str | None:
-        return None if self._snapshot is None else self._snapshot.finish_reason
+        return self._feed.snapshot.finish_reason if self._feed.snapshot else None
+
+    @property
+    def error(self) -> ApiError | None:
+        return self._feed.error
 
     async def wait_for_snapshot(self) -> SessionSnapshot:
-        changed = asyncio.Event()
-        self.on_change = changed.set
+        """Return the shared copy, once it has all that was committed before this request."""
+        waiter = asyncio.create_task(self._wait_for_current_feed())
         deadline = time.monotonic() + SNAPSHOT_TIMEOUT_S
-        while self._snapshot is None or self._snapshot.is_partial:
-            if self.error is not None:
-                raise self.error
-            # A coordinator holds a resumed subscription until the log has a quorum again. This
-            # client has no response headers yet, so it needs an error instead of silence.
-            status = self._pool.get_status()
-            if status and status.state == "unavailable" and time.monotonic() >= deadline:
-                raise ApiError(503, "redundancy_exhausted", status.reason or "no log quorum")
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(STATUS_CHECK_INTERVAL_S):
-                    await changed.wait()
-            changed.clear()
-        return self._snapshot
+        try:
+            while not waiter.done():
+                # A coordinator holds a resumed subscription until the log has a quorum again. This
+                # client has no response headers yet, so it needs an error instead of silence.
+                status = self._pool.get_status()
+                if status and status.state == "unavailable" and time.monotonic() >= deadline:
+                    raise ApiError(503, "redundancy_exhausted", status.reason or "no log quorum")
+                await asyncio.wait([waiter], timeout=STATUS_CHECK_INTERVAL_S)
+            return waiter.result()
+        finally:
+            waiter.cancel()
 
     def finish_session(self, finish_reason: str) -> None:
-        """Record that the reader reached the end, and report a stop string to the coordinator."""
-        if self.metrics is not None:
-            self.metrics.record_finish(finish_reason)
-        if self._snapshot is not None and self._snapshot.finish_reason is None:
-            Command(
-                self._pool,
-                lambda channel: FinishSession(channel, self._session_id, self._tenant, "stop"),
-            )
+        self._feed.finish_session(finish_reason)
         self.close()
 
     def close(self) -> None:
-        self._stop_updates()
         self.on_change = _ignore_change  # Frees the reader without waiting for a collection.
+        self._feed.subscribers.discard(self)
+        if not self._feed.subscribers:
+            self._feed.stop_updates()
+            self._unregister_feed()
 
-    # Exchange
+    def _join_feed(self) -> None:
+        if self._key not in self._feeds:
+            self._feeds[self._key] = self._create_feed()
+        self._feed = self._feeds[self._key]
+        self._feed.subscribers.add(self)
 
-    def build_message(self, channel: int) -> OpenSession | GetSession:
-        self._cancel_retry()
-        # Once the session has existed, `OpenSession` could recreate it after a deletion.
-        if self._request is not None and self._snapshot is None:
-            return OpenSession(channel, self._request)
-        known = (self._snapshot.tag, len(self._snapshot.token_ids)) if self._snapshot else (0, 0)
-        return GetSession(channel, self._session_id, self._tenant, True, *known)
+    def _unregister_feed(self) -> None:
+        if self._feeds.get(self._key) is self._feed:
+            del self._feeds[self._key]
 
-    def handle_reply(self, reply: Reply) -> None:
-        snapshot = self._snapshot
-        if isinstance(reply, SessionUpdate) and snapshot is not None:
-            self._merge_reply(snapshot, reply, reply.position - len(reply.token_ids))
-        elif isinstance(reply, Refused):
-            self._handle_refusal(ApiError.from_refusal(reply))
-        elif isinstance(reply, SessionSnapshot):
-            if snapshot is None:
-                self._handle_first_snapshot(reply)
-            elif reply.request == snapshot.request:
-                self._merge_reply(snapshot, reply, 0)
-            else:
-                message = f"session {self._session_id} was deleted, and its id was reused"
-                self._fail_reader(ApiError(404, "session_not_found", message))
-        self.on_change()
+    async def _wait_for_current_feed(self) -> SessionSnapshot:
+        while True:
+            feed = self._feed
+            await self._wait_for_position(0)
+            if feed.error is None and (not self._is_feed_older or await self._validate_feed()):
+                assert feed.snapshot is not None
+                return feed.snapshot
+            if feed.error and not self._is_feed_older and feed.is_opening == self._is_opening:
+                raise feed.error
+            self._unregister_feed()
+            self.close()
+            self._is_feed_older = False
+            self._join_feed()
 
-    def handle_outage(self, error: ApiError, *, is_expired: bool) -> None:
-        if self._snapshot is None:
-            if is_expired:
-                self._fail_reader(error)
-                self.on_change()
-        elif self._snapshot.pause_reason != error.message:
-            self._snapshot.pause_reason = error.message
-            self.on_change()
+    async def _validate_feed(self) -> bool:
+        """Return whether the coordinator still has the feed's session. If so, catch up with it."""
+        query = partial(self._feed.build_query, subscribe=False)
+        try:
+            reply = await Command(self._pool, query, self._key.tenant).wait_for_reply()
+        except ApiError as error:
+            if error.code != "session_not_found":
+                raise
+            return False
+        assert isinstance(reply, SessionSnapshot | SessionUpdate)
+        if not self._feed.is_same_session(reply):
+            return False
+        await self._wait_for_position(len(reply.token_ids))
+        return self._feed.error is None
 
-    def _handle_first_snapshot(self, snapshot: SessionSnapshot) -> None:
-        self._snapshot = snapshot
-        if snapshot.is_partial:
-            self._pool.send_exchange(self)
-        elif snapshot.finish_reason is not None:
-            self._stop_updates(unsubscribe=False)
-        elif self.metrics is not None and self._request is not None and not snapshot.token_ids:
-            self.metrics.record_start(snapshot.request)
-
-    def _handle_refusal(self, error: ApiError) -> None:
-        if self._snapshot is not None and error.is_retryable:
-            self._snapshot.pause_reason = error.message  # An open stream outlives any outage.
-            self._schedule_retry()
-        else:
-            self._stop_updates(unsubscribe=False)
-            self._fail_reader(error)
-
-    def _merge_reply(
-        self, snapshot: SessionSnapshot, reply: SessionSnapshot | SessionUpdate, start: int
-    ) -> None:
-        """Append the part of `reply.token_ids` that is new. They follow position `start`."""
-        known_ids, new_ids = snapshot.token_ids, reply.token_ids
-        if start != len(known_ids):
-            if not 0 <= start < len(known_ids):
-                self._schedule_retry()  # An update is missing; a new snapshot has its tokens.
-                return
-            overlap = known_ids[start : start + len(new_ids)]
-            if overlap != new_ids[: len(overlap)]:
-                message = f"the coordinator changed a committed token after position {start}"
-                self._fail_reader(ApiError(502, "token_mismatch", message))
-                return
-            new_ids = new_ids[len(overlap) :]
-        if new_ids:
-            known_ids += new_ids
-            if reply.logprobs:
-                new_size = len(new_ids) * snapshot.request.sampling.logprob_bytes
-                snapshot.logprobs.extend(reply.logprobs[-new_size:])
-            if self.metrics is not None:
-                self.metrics.record_tokens(len(new_ids))
-        snapshot.pause_reason, snapshot.is_partial = reply.pause_reason, reply.is_partial
-        if reply.is_partial:
-            self._pool.send_exchange(self)
-        elif reply.finish_reason is not None:
-            snapshot.finish_reason = reply.finish_reason
-            self._stop_updates(unsubscribe=False)
-
-    def _schedule_retry(self) -> None:
-        if self._retry_timer is None:
-            loop = asyncio.get_running_loop()
-            self._retry_timer = loop.call_later(RESUBSCRIBE_DELAY_S, self._pool.send_exchange, self)
-
-    def _cancel_retry(self) -> None:
-        if self._retry_timer is not None:
-            self._retry_timer.cancel()
-            self._retry_timer = None
-
-    def _stop_updates(self, *, unsubscribe: bool = True) -> None:
-        self._pool.close_exchange(self, unsubscribe=unsubscribe)
-        self._cancel_retry()
-
-    def _fail_reader(self, error: ApiError) -> None:
-        self._stop_updates()
-        self.error = error
+    async def _wait_for_position(self, position: int) -> None:
+        """Also return if the feed fails."""
+        changed = asyncio.Event()
+        self.on_change = changed.set
+        while self._feed.error is None and not self._feed.has_position(position):
+            await changed.wait()
+            changed.clear()
 
 
 def _ignore_change() -> None:

@@ -1,0 +1,1 @@
+"""Connections, authentication and the lifetime of a request."""

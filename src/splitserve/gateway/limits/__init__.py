@@ -1,0 +1,1 @@
+"""Divides a gateway's memory, connections and CPU time between tenants."""
