@@ -10,6 +10,7 @@ import ssl
 import time
 import uuid
 from collections.abc import AsyncGenerator, Sequence
+from dataclasses import replace
 from typing import Any, Self
 from urllib.parse import quote, urlsplit
 
@@ -22,6 +23,7 @@ from splitserve.client.responses import (
     check_response,
     join_outputs,
     read_output,
+    read_usage,
 )
 
 CONNECT_TIMEOUT_S = 2.0
@@ -133,19 +135,26 @@ class AsyncClient:
             options = {"include_usage": True}
             body |= {"stream": True, "stream_options": options, "return_token_ids": True}
         retries = _RetryState(self)
+        # Every resume repeats the final chunk, so it is yielded only once the stream is complete.
+        final_output = None
         while True:
             async with retries.run_attempt() as url, contextlib.AsyncExitStack() as resources:
                 async with asyncio.timeout(RESPONSE_TIMEOUT_S):
                     method = "POST" if body else "GET"
                     request = self._http.request(method, url + path, json=body, headers=headers)
                     response = await resources.enter_async_context(request)
+                    if final_output and response.status == 404:
+                        break  # With `store` false, the gateway deleted it on delivery.
                     await check_response(response)
                 while (output := await read_output(response)).finish_reason is None:
                     path, body = _get_stream_path(output.session_id, output.position), None
                     retries.failure_count = 0
                     yield output
-                yield output
-                return
+                final_output = output
+                while usage := await read_usage(response):
+                    final_output = replace(output, usage=usage)
+                break
+        yield final_output
 
 
 class _RetryState:

@@ -70,12 +70,9 @@ async def read_output(response: aiohttp.ClientResponse) -> Output:
     chunk = await _read_chunk(response)
     if chunk is None:
         raise aiohttp.ClientPayloadError("the stream ended without a finish_reason")
-    choice, usage = chunk["choices"][0], None
+    choice = chunk["choices"][0]
     if choice["index"] != 0:  # Every choice's first chunk precedes all tokens.
         raise GatewayError("unsupported_parameter", "n must be 1: this client reads one choice")
-    # Every resume repeats the final chunk, so it is returned only once the stream is complete.
-    while choice["finish_reason"] and (usage_chunk := await _read_chunk(response)):
-        usage = usage_chunk["usage"]
     return Output(
         session_id=chunk["id"],
         position=chunk["position"],
@@ -84,9 +81,14 @@ async def read_output(response: aiohttp.ClientResponse) -> Output:
         seed=chunk["seed"],
         pause_reason=chunk.get("reason"),
         finish_reason=choice["finish_reason"],
-        usage=usage,
         logprobs=choice["logprobs"],
     )
+
+
+async def read_usage(response: aiohttp.ClientResponse) -> Json | None:
+    """Call it after the final chunk. Return None at the end of the stream."""
+    chunk = await _read_chunk(response)
+    return None if chunk is None else dict(chunk["usage"])
 
 
 async def join_outputs(stream: AsyncGenerator[Output]) -> Output:
