@@ -5,8 +5,9 @@ import pytest
 from splitserve.rpc.connection import RemoteError
 from splitserve.worker.interface import CommandError
 from splitserve.worker.lease import LEASE_DURATION_S, LEASE_FILE, ClusterLease
+from tests.helpers import wait_until
 from tests.worker.core_harness import LAYOUT
-from tests.worker.socket_harness import WorkerClient, wait_until
+from tests.worker.socket_harness import WorkerClient
 
 
 @pytest.mark.parametrize("has_restarted", [False, True])

@@ -50,6 +50,7 @@ class ClusterLease:
     def store_holder(self) -> None:
         """Write the holder's id, which blocks. A lost or damaged file costs at most one lease."""
         try:
+            self._path.touch(mode=0o600)
             self._path.write_text(self._cluster_id)
         except OSError as error:
             logger.warning("cannot write %s: %s", self._path, error.strerror)
