@@ -8,7 +8,9 @@ from splitserve.protocol.peer import ToWorker
 from splitserve.protocol.worker import (
     AllocateBuffer,
     AttachScheduler,
+    CheckLiveness,
     CopyTensor,
+    Done,
     DropBlocks,
     FreeBuffer,
     GetTensor,
@@ -113,3 +115,9 @@ async def test_members_reach_each_other(workers):
     await target.send_request(AllocateBuffer("a", len(WEIGHTS)))
     await target.send_request(CopyTensor("a", 0, "a", 0, len(WEIGHTS), peer=source.worker_id))
     assert (await target.send_request(READ_WEIGHTS)).data == WEIGHTS
+
+
+async def test_standby_checks_liveness_without_taking_control(workers, roles):
+    standby = await WorkerClient(workers[0].address, credentials=roles["coordinator"]).connect()
+    assert await standby.send_request(CheckLiveness()) == Done()
+    assert (await workers[0].send_request(READ_WEIGHTS)).data == WEIGHTS

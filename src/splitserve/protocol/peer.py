@@ -5,6 +5,7 @@ import numpy as np
 from splitserve.protocol.worker import (
     AttachScheduler,
     BlockHeader,
+    CheckLiveness,
     ControlMessage,
     Data,
     DeviceCommand,
@@ -63,5 +64,13 @@ class Ping(Message):
 
 PeerMessage = Step | StepResult | KvAppend | KvAck | KvRead | KvReadReply | Ping
 ToWorker = (
-    Hello | AttachScheduler | DeviceCommand | ControlMessage | PeerMessage | ReadBlob | Data | Done
+    Hello
+    | CheckLiveness
+    | AttachScheduler
+    | DeviceCommand
+    | ControlMessage
+    | PeerMessage
+    | ReadBlob
+    | Data
+    | Done
 )

@@ -41,6 +41,10 @@ class Done(Message):
     pass
 
 
+class CheckLiveness(Message):
+    """Answered at once and without a `Hello`, so a standby coordinator can probe a worker."""
+
+
 class Hello(Message):
     """Make this connection the control connection. Refused if `term` is older than the worker's.
 

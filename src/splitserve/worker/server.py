@@ -11,6 +11,7 @@ from functools import partial
 from splitserve.protocol.peer import PeerMessage, ToWorker
 from splitserve.protocol.worker import (
     AttachScheduler,
+    CheckLiveness,
     Configure,
     ControlMessage,
     DeviceCommand,
@@ -141,6 +142,8 @@ class WorkerServer:
         if not is_coordinator and isinstance(message, _ATTACHMENT_TYPES):
             reason = f"{type(message).__name__} requires a coordinator's certificate"
             connection.send_error(envelope.request_id, reason)
+        elif isinstance(message, CheckLiveness):
+            connection.send_reply(envelope.request_id, Done())
         elif isinstance(message, AttachScheduler):
             self._attach_scheduler(connection, envelope)
         elif envelope.request_id:

@@ -11,7 +11,7 @@ from itertools import compress
 from typing import NoReturn
 
 from splitserve.protocol.session import OutageReport
-from splitserve.protocol.worker import GetTensor
+from splitserve.protocol.worker import CheckLiveness
 from splitserve.rpc.connection import RemoteError, RepliesOnly
 from splitserve.rpc.endpoint import CONNECT_TIMEOUT_S, Endpoint
 
@@ -100,9 +100,7 @@ class PreemptionMonitor:
             async with asyncio.timeout(PROBE_TIMEOUT_S):
                 connection = await self._endpoint.connect(address, RepliesOnly())
                 with closing(connection):
-                    await connection.send_request(GetTensor("", 0, 0))
-        except OSError:
+                    await connection.send_request(CheckLiveness())
+        except (OSError, RemoteError):
             return False
-        except RemoteError:
-            pass  # The expected answer to a command without a `Hello`.
         return True
