@@ -4,6 +4,7 @@ import asyncio
 import gc
 import logging
 
+from splitserve.coordinator.commit_queue import LOG_OUTAGE
 from splitserve.coordinator.config import CoordinatorConfig
 from splitserve.coordinator.election.leader_transfer import PreemptionMonitor
 from splitserve.coordinator.election.warm_endpoint import WarmEndpoint
@@ -24,6 +25,8 @@ from splitserve.settings import Settings
 from splitserve.tokenlog.chunks import TOKEN_SIZE
 from splitserve.tokenlog.election import win_election
 from splitserve.tokenlog.etcd import EtcdClient
+from splitserve.tokenlog.etcd_space import OUT_OF_SPACE, EtcdSpaceMonitor
+from splitserve.tokenlog.orphans import OrphanCollector
 from splitserve.tokenlog.prefetch import SessionPrefetcher
 from splitserve.tokenlog.transaction import LeadershipLostError
 
@@ -54,6 +57,7 @@ class CoordinatorServer:
         self._pool = GroupProcessPool(config.group_command, config.topology.group_count)
         self._reserve = HeapReserve(estimate_takeover_bytes(config.topology, config.settings))
         self._term: Term | None = None
+        self._log_space = EtcdSpaceMonitor(config.etcd_endpoints, config.credentials)
         self._log_leader: str | None = None
         self._log_problem: str | None = "the log's members have not answered yet"
 
@@ -68,6 +72,11 @@ class CoordinatorServer:
             ):
                 tasks.create_task(self._send_announcements())
                 tasks.create_task(self._check_log(etcd))
+                tasks.create_task(self._log_space.run(etcd))
+                collector = OrphanCollector(
+                    etcd, config.cluster_name, config.name, config.retention_s
+                )
+                tasks.create_task(collector.run())
                 tasks.create_task(self._preemption.run())
                 while True:
                     await self._serve_term(etcd)
@@ -102,6 +111,7 @@ class CoordinatorServer:
             self._config,
             self._store,
             etcd,
+            self._log_space,
             leadership,
             self._gateways,
             self._pool,
@@ -132,6 +142,11 @@ class CoordinatorServer:
         status = self._term.core.get_status()
         status.counters["weight_bytes_sent"] = self._store.sent_bytes
         status.counters |= self._term.get_log_counters()
+        status.gauges |= self._term.get_log_gauges()
+        if status.gauges.get("log_space_utilization", 0) >= 1:
+            status = status.add_degradation("log", "the token log has no space for new sessions")
+        if status.reason and self._log_space.is_out_of_space:  # The core sees only missing commits.
+            status.reason = status.reason.replace(LOG_OUTAGE, "the token log rejects writes")
         if status.state == "unavailable" and any(w.state == "loading" for w in status.workers):
             status.reason = (
                 f"{status.reason}; {self._store.sent_bytes / 1e6:,.0f} MB of weights sent"
@@ -161,4 +176,6 @@ class CoordinatorServer:
             )
             problem = f"{healthy_count} of the log's {member_count} members are healthy"
             self._log_problem = problem if healthy_count < member_count else None
+            if self._log_space.is_out_of_space:
+                self._log_problem = OUT_OF_SPACE
             await asyncio.sleep(LOG_CHECK_INTERVAL_S)

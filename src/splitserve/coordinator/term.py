@@ -16,12 +16,13 @@ from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.membership.provisioning.worker_client import ClientContext, WorkerClient
 from splitserve.placement.topology import Slot
 from splitserve.protocol.scheduler import CommandBatch, GroupEvent, StartGroup
-from splitserve.protocol.session import ToGateway
+from splitserve.protocol.session import SessionRequest, ToGateway
 from splitserve.protocol.worker import Hello
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.tokenlog.election import Leadership
 from splitserve.tokenlog.entries import LogEntry
 from splitserve.tokenlog.etcd import EtcdClient
+from splitserve.tokenlog.etcd_space import EtcdSpaceMonitor
 from splitserve.tokenlog.log import TokenLog
 from splitserve.tokenlog.prefetch import PrefetchCache
 from splitserve.tokenlog.reader import split_sequence
@@ -45,6 +46,7 @@ class Term:
         config: CoordinatorConfig,
         store: ModelStore,
         etcd: EtcdClient,
+        log_space: EtcdSpaceMonitor,
         leadership: Leadership,
         gateways: GatewayServer,
         pool: GroupProcessPool,
@@ -56,6 +58,7 @@ class Term:
         self._store = store
         self._leadership = leadership
         self._gateways = gateways
+        self._log_space = log_space
         self._log = TokenLog(etcd, leadership, self, config.retention_s, prefetched)
         self._worker_problems: dict[str, str] = {}
         self._endpoint = endpoint
@@ -103,6 +106,15 @@ class Term:
 
     def get_log_counters(self) -> dict[str, int]:
         return self._log.counters
+
+    def get_log_gauges(self) -> dict[str, float]:
+        if (usage := self._log_space.usage) is None:
+            return {}
+        return {
+            "log_used_bytes": usage.used_bytes,
+            "log_quota_bytes": usage.quota_bytes,
+            "log_space_utilization": self._log.get_space_utilization(usage),
+        }
 
     def describe_startup_problem(self) -> str | None:
         details = [f"{name} ({problem})" for name, problem in self._worker_problems.items()]
@@ -173,6 +185,10 @@ class Term:
 
     def send_to_gateway(self, gateway_id: int, message: ToGateway) -> None:
         self._gateways.send_message(gateway_id, message)
+
+    def reserve_log_space(self, request: SessionRequest) -> str | None:
+        usage = self._log_space.usage
+        return self._log.reserve_space(request, usage) if usage else None
 
     def append_entries(self, entries: Sequence[LogEntry]) -> None:
         self._log.append_entries(entries)
