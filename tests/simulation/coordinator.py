@@ -199,6 +199,9 @@ class SimulatedCoordinator(Process):
 
         self.call_later(self.world.log.draw_delay(), read_session)
 
+    def reserve_log_space(self, request):
+        return None  # The simulated log has no quota.
+
     def load_tags(self, tags):
         log = self.world.log
         self.call_later(

@@ -6,7 +6,7 @@ from typing import Protocol
 
 from splitserve.placement.topology import Slot
 from splitserve.protocol.scheduler import CommandBatch, GroupEvent, StartGroup
-from splitserve.protocol.session import ChannelMessage, ToGateway
+from splitserve.protocol.session import ChannelMessage, SessionRequest, ToGateway
 from splitserve.tokenlog.entries import LogEntry, StoredSession
 
 
@@ -143,6 +143,9 @@ class Effects(Protocol):
     def send_to_group(self, index: int, batch: CommandBatch) -> None: ...
 
     def send_to_gateway(self, gateway_id: int, message: ToGateway) -> None: ...
+
+    def reserve_log_space(self, request: SessionRequest) -> str | None:
+        """Reserve the log's space for a new session, or return at once why there is none."""
 
     def append_entries(self, entries: Sequence[LogEntry]) -> None: ...
 

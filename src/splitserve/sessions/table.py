@@ -212,6 +212,8 @@ class SessionTable:
                 self.channels.send_refusal(channel, "redundancy_exhausted", outage)
         elif self._admission.is_queue_full(request.tenant):
             self.channels.send_refusal(channel, "capacity_exceeded", QUEUE_FULL)
+        elif refusal := self._effects.reserve_log_space(request):
+            self.channels.send_refusal(channel, "capacity_exceeded", refusal)
         else:
             sequence = Sequence(next(self._tags), request)
             session = self._add_session(sequence, 0, None)
