@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from splitserve.protocol.message import Message
 from splitserve.protocol.worker import (
     AttachScheduler,
     BlockHeader,
@@ -11,7 +12,6 @@ from splitserve.protocol.worker import (
     DeviceCommand,
     Done,
     Hello,
-    Message,
     ReadBlob,
     Record,
     Step,

@@ -3,20 +3,19 @@
 All are one-way, ordered and never lost: the term ends if the process or its connection does.
 """
 
+# msgspec copies an empty default for each instance.
+# ruff: noqa: RUF012
+
 from enum import IntEnum
 
 import msgspec
 
 from splitserve.placement.planner import Placement
 from splitserve.placement.topology import Slot
+from splitserve.protocol.message import Message
 from splitserve.protocol.session import FinishReason, SessionRequest, WorkerState
 from splitserve.protocol.worker import AttachScheduler, Configure
 from splitserve.settings import Settings
-
-
-class Message(msgspec.Struct, array_like=True, tag=True, gc=False):
-    pass
-
 
 # Coordinator to group
 

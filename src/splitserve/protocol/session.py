@@ -9,6 +9,7 @@ from typing import Literal
 
 import msgspec
 
+from splitserve.protocol.message import Message
 from splitserve.tensor.sampling import SamplingParams
 
 FinishReason = Literal["stop", "length", "cancelled", "error"]
@@ -22,10 +23,6 @@ WorkerState = Literal[
 ]
 
 LOGPROB_PAGE_SIZE = 64 * 1024  # The most bytes of log probabilities in one reply.
-
-
-class Message(msgspec.Struct, array_like=True, tag=True, gc=False):
-    pass
 
 
 class SessionRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

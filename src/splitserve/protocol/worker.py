@@ -12,6 +12,7 @@ from typing import Annotated
 import msgspec
 import numpy as np
 
+from splitserve.protocol.message import Message
 from splitserve.tensor.device import KvLayout
 
 NO_BLOCK = -1
@@ -19,10 +20,6 @@ TRACE_DIGEST_SIZE = 8
 
 Route = tuple[int, ...]  # One worker id per shard.
 Unsigned = Annotated[int, msgspec.Meta(ge=0)]
-
-
-class Message(msgspec.Struct, array_like=True, tag=True, gc=False):
-    pass
 
 
 class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):

@@ -8,6 +8,7 @@ import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 
+from splitserve.protocol.message import Message
 from splitserve.protocol.peer import PeerMessage, ToWorker
 from splitserve.protocol.worker import (
     AttachScheduler,
@@ -18,7 +19,6 @@ from splitserve.protocol.worker import (
     Done,
     GetTensor,
     Hello,
-    Message,
     ReadBlob,
     Report,
     Scrub,
