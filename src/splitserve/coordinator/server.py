@@ -23,9 +23,11 @@ from splitserve.protocol.session import Announcement, ClusterStatus, FromGateway
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.settings import Settings
 from splitserve.tokenlog.chunks import TOKEN_SIZE
+from splitserve.tokenlog.damage_reports import describe_log_problem
 from splitserve.tokenlog.election import win_election
 from splitserve.tokenlog.etcd import EtcdClient
 from splitserve.tokenlog.etcd_space import OUT_OF_SPACE, EtcdSpaceMonitor
+from splitserve.tokenlog.install import check_server_versions
 from splitserve.tokenlog.orphans import OrphanCollector
 from splitserve.tokenlog.prefetch import SessionPrefetcher
 from splitserve.tokenlog.transaction import LeadershipLostError
@@ -170,12 +172,11 @@ class CoordinatorServer:
             self._gateways.send_announcement()
 
     async def _check_log(self, etcd: EtcdClient) -> None:
+        await check_server_versions(etcd)
         while True:
-            self._log_leader, (healthy_count, member_count) = await asyncio.gather(
-                etcd.get_leader_name(), etcd.count_healthy_members()
+            self._log_leader, self._log_problem = await asyncio.gather(
+                etcd.get_leader_name(), describe_log_problem(etcd)
             )
-            problem = f"{healthy_count} of the log's {member_count} members are healthy"
-            self._log_problem = problem if healthy_count < member_count else None
             if self._log_space.is_out_of_space:
                 self._log_problem = OUT_OF_SPACE
             await asyncio.sleep(LOG_CHECK_INTERVAL_S)

@@ -12,6 +12,7 @@ import msgspec
 from splitserve.tokenlog.etcd import EtcdClient
 from splitserve.tokenlog.etcd_messages import RangeResponse, Request, select_key
 from splitserve.tokenlog.keys import KeySpace
+from splitserve.tokenlog.reader import is_intact, read_current_key
 from splitserve.tokenlog.records import LeaderRecord, Record, StateRecord, decode_record
 from splitserve.tokenlog.transaction import FencedTransaction, LeadershipLostError
 
@@ -110,18 +111,23 @@ async def watch_leader(
     last_poll_time = unchanged_s = 0.0
     while True:
         response = await read_range(client, select_key(keys.leader))
-        if not response.kvs:
+        item = next(iter(response.kvs), None)
+        if item is None or not is_intact(item):
+            item = await read_current_key(client, keys.leader)
+        if item is None:
             return None
         # On every poll, so that a standby of another format version fails before it is needed.
-        record = decode_record(keys.leader, response.kvs[0].value, LeaderRecord)
+        record = decode_record(keys.leader, item.value, LeaderRecord)
         now = time.monotonic()
         # A new Raft term means that etcd had no leader for a while, so it restarts the timeout.
-        observation = (response.kvs[0].mod_revision, response.header.raft_term)
+        observation = (item.mod_revision, response.header.raft_term)
         if observation == last_observation:
             unchanged_s += min(now - last_poll_time, poll_interval_s + MAX_COUNTED_DELAY_S)
         else:
             unchanged_s = 0.0
-        if can_replace(leader := ObservedLeader(record, response.kvs[0].value, unchanged_s)):
+        leader = ObservedLeader(record, item.value, unchanged_s)
+        # A damaged member can return an old record, and would let a candidate replace it.
+        if can_replace(leader) and item == await read_current_key(client, keys.leader):
             return leader
         last_observation, last_poll_time = observation, now
         await asyncio.sleep(poll_interval_s)
@@ -129,14 +135,12 @@ async def watch_leader(
 
 async def _read_state(client: EtcdClient, keys: KeySpace, revision: int) -> bytes | None:
     """Return the cluster state as of the election at `revision`."""
-    # A member that was paused can answer even a linearizable read from an older revision.
-    while (response := await read_range(client, select_key(keys.state))).header.revision < revision:
-        await asyncio.sleep(POLL_INTERVAL_S)
-    if not response.kvs:
+    item = await read_current_key(client, keys.state, min_revision=revision)
+    if item is None:
         return None
-    if response.kvs[0].mod_revision > revision:
+    if item.mod_revision > revision:
         raise LeadershipLostError("a later leader has replaced the cluster state")
-    return decode_record(keys.state, response.kvs[0].value, StateRecord).cluster_state
+    return decode_record(keys.state, item.value, StateRecord).cluster_state
 
 
 async def read_range(client: EtcdClient, request: Request) -> RangeResponse:

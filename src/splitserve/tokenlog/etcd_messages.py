@@ -59,6 +59,7 @@ class TransactionResponse(Response):
 
 
 class StatusResponse(Response, rename="camel"):
+    version: str = ""
     leader: str = ""
     raft_term: int = 0
     raft_index: int = 0  # The commit index.
@@ -73,6 +74,7 @@ class Member(msgspec.Struct):
     id: str = msgspec.field(name="ID")
     name: str = ""
     peer_urls: list[str] = msgspec.field(name="peerURLs", default_factory=list)
+    is_learner: bool = msgspec.field(name="isLearner", default=False)
 
 
 class MembersResponse(Response):

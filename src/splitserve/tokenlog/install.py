@@ -1,4 +1,4 @@
-"""Finds the etcd executable, and installs it if the machine has none."""
+"""Finds or installs the etcd executable, and checks etcd versions."""
 
 import asyncio
 import logging
@@ -13,6 +13,7 @@ from typing import NamedTuple
 import filelock
 
 from splitserve.errors import UserError
+from splitserve.tokenlog.etcd import EtcdClient
 from splitserve.user_cache import get_cache_directory
 
 logger = logging.getLogger(__name__)
@@ -29,18 +30,29 @@ class EtcdVersion(NamedTuple):
         return ".".join(map(str, self))
 
 
+MIN_SERVER_VERSION = EtcdVersion(3, 4, 0)
+MIN_MEMBER_VERSION = EtcdVersion(3, 4, 16)  # Log nodes also need database hashes on the peer port.
+
+
 def parse_version(text: str) -> EtcdVersion | None:
     match = re.search(r"(\d+)\.(\d+)\.(\d+)", text)
     return EtcdVersion(*map(int, match.groups())) if match else None
 
 
-def check_version(version: EtcdVersion, source: object) -> None:
+def check_version(version: EtcdVersion, source: object, min_version: EtcdVersion) -> None:
     """3.5.0 to 3.5.6 can crash when a read is cancelled, as hedged reads are."""
-    if version < (3, 4, 16) or (3, 5, 0) <= version <= (3, 5, 6):
+    if version < min_version or (3, 5, 0) <= version <= (3, 5, 6):
         raise UserError(
-            f"{source} is etcd {version}, but the token log needs 3.4.16 or later, "
+            f"{source} is etcd {version}, but the token log needs {min_version} or later, "
             "except 3.5.0 to 3.5.6"
         )
+
+
+async def check_server_versions(client: EtcdClient) -> None:
+    """Raise `UserError` if a member that responds has an unsupported version."""
+    for status in await client.get_statuses():
+        if version := parse_version(status.version):
+            check_version(version, "a member of --etcd", MIN_SERVER_VERSION)
 
 
 def read_supported_version(executable: Path) -> EtcdVersion:
@@ -53,7 +65,7 @@ def read_supported_version(executable: Path) -> EtcdVersion:
     version = parse_version(output)
     if version is None:
         raise UserError(f"`{executable} --version` printed no version: {output[:100]!r}")
-    check_version(version, executable)
+    check_version(version, executable, MIN_MEMBER_VERSION)
     return version
 
 
@@ -83,7 +95,7 @@ def _run_installer(prefix: Path) -> None:
         reason = result.stderr.strip().rpartition("\n")[2]
         raise UserError(
             f"cannot install etcd {ETCD_VERSION} from conda-forge ({reason}); "
-            "put etcd 3.4 or later on PATH"
+            f"put etcd {MIN_MEMBER_VERSION} or later on PATH"
         )
 
 

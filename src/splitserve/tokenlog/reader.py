@@ -29,9 +29,9 @@ from splitserve.tokenlog.records import (
     DamagedRecordError,
     HeaderRecord,
     IndexRecord,
-    Record,
     Segment,
     decode_record,
+    verify_record,
 )
 
 logger = logging.getLogger(__name__)
@@ -221,13 +221,16 @@ def _is_confirmed(response: TransactionResponse, other: TransactionResponse) -> 
 
 
 def _has_damaged_record(response: TransactionResponse) -> bool:
+    items = itertools.chain(*response.get_ranges())
+    return not all(is_intact(item) for item in items if item.value)  # Empty with `keys_only`.
+
+
+def is_intact(item: KeyValue) -> bool:
     try:
-        for item in itertools.chain(*response.get_ranges()):
-            if item.value:  # Empty with `keys_only`.
-                decode_record(item.key, item.value, Record)
+        verify_record(item.key, item.value)
     except DamagedRecordError:
-        return True
-    return False
+        return False
+    return True
 
 
 def _get_first_value(expected_key: bytes, items: list[KeyValue]) -> bytes:

@@ -1,7 +1,8 @@
 """The fenced transaction, which is the only way that coordinators write to etcd."""
 
 from splitserve.tokenlog.etcd import EtcdClient
-from splitserve.tokenlog.etcd_messages import Request, TransactionResponse, select_key
+from splitserve.tokenlog.etcd_messages import KeyValue, Request, TransactionResponse, select_key
+from splitserve.tokenlog.reader import is_intact, read_current_key
 from splitserve.tokenlog.records import LeaderRecord, Record, decode_record, encode_record
 
 
@@ -49,9 +50,18 @@ class FencedTransaction:
         )
         if response.succeeded:
             return response.header.revision
-        for item in response.get_ranges()[0]:
-            current = decode_record(item.key, item.value, LeaderRecord)
-            if current == self.leader:  # An earlier attempt was applied.
-                return item.mod_revision
-            raise LeadershipLostError(f"{current.node_name} is the leader in epoch {current.epoch}")
-        raise LeadershipLostError(f"{self._leader_key.decode()} was deleted from etcd")
+        item = next(iter(response.get_ranges()[0]), None)
+        if item is None or not self._is_successor(item):  # The responding member may be damaged.
+            item = await read_current_key(client, self._leader_key)
+        if item is None:
+            raise LeadershipLostError(f"{self._leader_key.decode()} was deleted from etcd")
+        current = decode_record(item.key, item.value, LeaderRecord)
+        if current == self.leader:  # The intact members applied this or an earlier attempt.
+            return item.mod_revision
+        raise LeadershipLostError(f"{current.node_name} is the leader in epoch {current.epoch}")
+
+    def _is_successor(self, item: KeyValue) -> bool:
+        """Return whether `item` is a later leader record than the one that was to be replaced."""
+        if not is_intact(item):
+            return False
+        return decode_record(item.key, item.value, LeaderRecord).sequence >= self.leader.sequence

@@ -35,6 +35,17 @@ class MemberAdministrator:
             await asyncio.sleep(POLL_INTERVAL_S)
         return None
 
+    async def list_voter_names(self) -> list[str]:
+        """A member that has never started has an empty name."""
+        response = await self._cluster.send_request("cluster/member/list", {}, MembersResponse)
+        return sorted(member.name for member in response.members if not member.is_learner)
+
+    async def read_commit_index(self) -> int:
+        statuses = await self._cluster.get_statuses()
+        if not statuses:
+            raise EtcdError("no member reports its commit index")
+        return max(status.raft_index for status in statuses)
+
     async def register_learner(self) -> dict[str, str]:
         """Replace this member's ID with that of a new learner. Return all peer URLs by name."""
         peer_url = self._config.address.peer_url

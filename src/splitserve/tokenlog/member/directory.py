@@ -31,22 +31,48 @@ class LogPosition(NamedTuple):
 
 class MemberDirectory:
     def __init__(self, path: Path, descriptor: int) -> None:
-        self.data_path = path / "etcd"
+        self.data_path = path.absolute() / "etcd"
+        self._previous_path = path / "etcd.previous"
         self._learner_marker = path / "learner"
         self._descriptor = descriptor
 
     def is_empty(self) -> bool:
-        return not any(self.data_path.glob("member/wal/*.wal"))
+        return not (self._previous_path.exists() or any(self.data_path.glob("member/wal/*.wal")))
+
+    def has_snapshot(self) -> bool:
+        return any(self.data_path.glob("member/snap/*.snap"))
 
     def reset_as_learner(self) -> None:
+        """Empty the data directory. A voter's data is kept until `delete_previous_data`."""
+        if self.data_path.exists() and not self._learner_marker.exists():
+            self.delete_previous_data()
+            self.data_path.rename(self._previous_path)
+            os.fsync(self._descriptor)
         self._learner_marker.touch()
         os.fsync(self._descriptor)
         if self.data_path.exists():
             shutil.rmtree(self.data_path)
 
+    def delete_previous_data(self) -> None:
+        if self._previous_path.exists():
+            shutil.rmtree(self._previous_path)
+
+    def restore_previous_data(self) -> None:
+        """Undo a rejoin that ended before this member became a voter."""
+        if self._previous_path.exists() and self.read_position() is None:
+            if self.data_path.exists():
+                shutil.rmtree(self.data_path)
+            self.mark_as_voter()
+            self._previous_path.rename(self.data_path)
+            os.fsync(self._descriptor)
+
     def mark_as_voter(self) -> None:
         self._learner_marker.unlink(missing_ok=True)
         os.fsync(self._descriptor)
+
+    def read_term(self) -> int:
+        position = self.read_position()
+        return position.term if position else 0
 
     def read_position(self) -> LogPosition | None:
         """Return None unless the directory holds a voter's readable log."""

@@ -11,6 +11,10 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
+from splitserve.errors import UserError
+from splitserve.tokenlog.etcd import EtcdError
+from splitserve.tokenlog.install import EtcdVersion, parse_version
+from splitserve.tokenlog.member.browser_filter import is_browser_request
 from splitserve.tokenlog.member.config import MemberConfig
 from splitserve.tokenlog.member.directory import LogPosition
 
@@ -36,6 +40,10 @@ MemberState = Stopped | Running | None  # None if unreachable.
 
 class _PublishedMember(msgspec.Struct):
     client_urls: list[str] = msgspec.field(name="clientURLs", default_factory=list)
+
+
+class _PublishedVersions(msgspec.Struct):
+    cluster_version: str = msgspec.field(name="etcdcluster")
 
 
 def can_create_cluster(states: Mapping[str, MemberState]) -> bool:
@@ -64,6 +72,8 @@ async def serve_state(config: MemberConfig, state: Stopped) -> AsyncIterator[Non
     is_current = True
 
     async def handle_request(request: web.BaseRequest) -> web.Response:
+        if not config.credentials and is_browser_request(request.headers.items()):
+            return web.Response(status=403)
         if is_current and request.path == _STATE_PATH.format(name=config.name):
             return web.Response(body=msgspec.json.encode(state))
         response = web.Response(status=503)
@@ -90,6 +100,31 @@ async def probe_peers(
         if name != config.name
     }
     return dict(zip(probes, await asyncio.gather(*probes.values()), strict=True))
+
+
+async def check_cluster_version(
+    session: aiohttp.ClientSession, config: MemberConfig, version: EtcdVersion
+) -> None:
+    """Raise `UserError` if the running cluster would reject a member with etcd `version`."""
+    peer_urls = [item.peer_url for name, item in config.members.items() if name != config.name]
+    versions = await asyncio.gather(*(_read_cluster_version(session, url) for url in peer_urls))
+    required = max(filter(None, versions), default=None)
+    if required is None:
+        raise EtcdError("no member reports the cluster's etcd version on its peer port")
+    if version < required:
+        raise UserError(
+            f"the log's other members need etcd {required} or later, but this node has {version}; "
+            f"put that version on PATH. --dir {config.directory} is unchanged"
+        )
+
+
+async def _read_cluster_version(session: aiohttp.ClientSession, url: str) -> EtcdVersion | None:
+    try:
+        async with asyncio.timeout(PROBE_TIMEOUT_S), session.get(url + "/version") as response:
+            versions = msgspec.json.decode(await response.read(), type=_PublishedVersions)
+    except (aiohttp.ClientError, OSError, msgspec.DecodeError):
+        return None
+    return parse_version(versions.cluster_version)
 
 
 async def _probe_peer(session: aiohttp.ClientSession, name: str, peer_url: str) -> MemberState:

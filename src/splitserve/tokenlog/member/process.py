@@ -12,10 +12,12 @@ import time
 from collections.abc import AsyncIterator, Mapping
 from functools import partial
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from splitserve.errors import UserError
 from splitserve.rpc.address import create_listen_error, format_address
-from splitserve.tokenlog.etcd import format_url
+from splitserve.tokenlog.install import EtcdVersion
+from splitserve.tokenlog.member.browser_filter import serve_filtered_port
 from splitserve.tokenlog.member.config import MemberConfig
 
 STOP_TIMEOUT_S = 1.0
@@ -30,18 +32,13 @@ _FIXED_FLAGS: Flags = {
     "strict-reconfig-check": "false",
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "10s",
-    "quota-backend-bytes": 8 * 2**30,
+    # Sessions may use 80%. A log that filled an earlier release's 8 GiB becomes writable again.
+    "quota-backend-bytes": 10 * 2**30,
     # These bound etcd's memory, and how long deleted prompts remain in the write-ahead log.
     "snapshot-count": 5000,
     "max-wals": 1,
     "logger": "zap",
     "log-level": "error",
-}
-# These flags differ between versions. etcd rejects an unknown flag but ignores an unknown variable.
-_ENVIRONMENT = {
-    # Behind a proxy, a peer's source address is not in its certificate. The CA is still verified.
-    "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
-    "ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE": "map",
 }
 
 
@@ -62,38 +59,63 @@ async def wait_for_ports(config: MemberConfig) -> None:
 
 @contextlib.asynccontextmanager
 async def run_etcd(
-    executable: Path, config: MemberConfig, start_flags: Flags
+    executable: Path, version: EtcdVersion, config: MemberConfig, start_flags: Flags
 ) -> AsyncIterator[asyncio.subprocess.Process]:
     flags = {**_FIXED_FLAGS, **_build_member_flags(config), **start_flags}
-    process = await asyncio.create_subprocess_exec(
-        executable,
-        *(f"--{name}={value}" for name, value in flags.items()),
-        stdin=asyncio.subprocess.DEVNULL,
-        env=_ENVIRONMENT,  # Inherited ETCD_* and proxy variables would change the configuration.
-        preexec_fn=partial(_exit_with_parent, os.getpid()) if sys.platform == "linux" else None,
-    )
-    try:
+    _, ip_address = _resolve_host(config.host)  # etcd does not listen on host names.
+    ports = {"client": config.client_port, "peer": config.peer_port}
+    async with contextlib.AsyncExitStack() as stack:
+        socket_directory = None
+        if config.credentials:
+            for kind, port in ports.items():
+                flags[f"listen-{kind}-urls"] = f"https://{format_address(ip_address, port)}"
+        else:
+            # Not in --dir, whose path can exceed the limit for a Unix socket.
+            socket_directory = Path(stack.enter_context(TemporaryDirectory(prefix="splitserve-")))
+            for kind, port in ports.items():
+                socket_name = f"{kind}:0"  # etcd requires this form, in its working directory.
+                flags[f"listen-{kind}-urls"] = f"unix://{socket_name}"
+                await stack.enter_async_context(
+                    serve_filtered_port(ip_address, port, socket_directory / socket_name)
+                )
+        process = await asyncio.create_subprocess_exec(
+            executable.absolute(),
+            *(f"--{name}={value}" for name, value in flags.items()),
+            stdin=asyncio.subprocess.DEVNULL,
+            cwd=socket_directory,
+            env=build_environment(version),
+            preexec_fn=partial(_exit_with_parent, os.getpid()) if sys.platform == "linux" else None,
+        )
+        stack.push_async_callback(_stop_process, process)
         yield process
-    finally:
-        with contextlib.suppress(ProcessLookupError):
-            process.terminate()  # A leader transfers its leadership before it exits.
-            try:
-                await asyncio.wait_for(process.wait(), STOP_TIMEOUT_S)
-            except TimeoutError:
-                process.kill()
-                await process.wait()
+
+
+def build_environment(version: EtcdVersion) -> dict[str, str]:
+    """Return etcd's whole environment: inherited ETCD_* and proxy variables would reconfigure it.
+
+    These options differ between versions. etcd rejects an unknown flag, but not such a variable.
+    """
+    prefix = "ETCD_" if version >= (3, 6) else "ETCD_EXPERIMENTAL_"
+    return {
+        # Behind a proxy, a peer's source address is not in its certificate. The CA is checked.
+        f"{prefix}PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
+        "ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE": "map",
+    }
+
+
+async def _stop_process(process: asyncio.subprocess.Process) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        process.terminate()  # A leader transfers its leadership before it exits.
+        try:
+            await asyncio.wait_for(process.wait(), STOP_TIMEOUT_S)
+        except TimeoutError:
+            process.kill()
+            await process.wait()
 
 
 def _build_member_flags(config: MemberConfig) -> Flags:
-    _, ip_address = _resolve_host(config.host)  # etcd does not listen on host names.
-    client_url, peer_url = (
-        format_url(format_address(ip_address, port), config.credentials)
-        for port in (config.client_port, config.peer_port)
-    )
     flags: dict[str, object] = {
         "name": config.name,
-        "listen-client-urls": client_url,
-        "listen-peer-urls": peer_url,
         "advertise-client-urls": config.address.client_url,
         "initial-advertise-peer-urls": config.address.peer_url,
         "election-timeout": config.election_timeout_ms,

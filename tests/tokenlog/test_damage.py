@@ -1,0 +1,143 @@
+"""One flipped bit in one log node's directory loses nothing, and is repaired.
+
+Only `bit_flips.py` knows the store's files. DAMAGE_SEED_COUNT=N runs N seeds of each case.
+"""
+
+import os
+import random
+import re
+import signal
+
+import pytest
+
+from splitserve.tokenlog.damage_reports import read_damage_reports
+from splitserve.tokenlog.entries import EpochAdvanced
+from tests.tokenlog import bit_flips
+from tests.tokenlog.harness import NAMES, create_entry, create_tokens, run_coordinator, wait_until
+
+SEEDS = range(int(os.environ.get("DAMAGE_SEED_COUNT", "1")))
+ENTRIES = [create_entry(tag) for tag in range(1, 6)]
+CLUSTER_STATE = b"the cluster state"
+PATTERNS = {
+    "header_value": rb"session-3",
+    "state_value": CLUSTER_STATE,
+    "leader_value": rb"(?<=\xa4)node",
+    "chunk_value": re.escape(ENTRIES[0].request.prompt[:160:4]),
+    "leader_key": rb"test/leader",
+    "id_key": rb"/id/[0-9a-f]{32}/0{15}2",
+    "segment_key": rb"/session/0{15}4/tokens/",
+}
+
+
+async def commit_sessions(coordinator):
+    await coordinator.commit_entries(*ENTRIES, EpochAdvanced(2, CLUSTER_STATE))
+    for entry in ENTRIES:
+        await coordinator.commit_entries(*create_tokens(entry.tag, 0, 10))
+    await coordinator.wait_for_key_counts(batch=0)
+
+
+async def populate_log(cluster):
+    async with cluster.create_client() as client, run_coordinator(client) as coordinator:
+        await commit_sessions(coordinator)
+    await wait_for_intact_copies(cluster)
+
+
+async def wait_for_intact_copies(cluster):
+    def has_intact_copies():
+        return all(
+            bit_flips.find_pattern(cluster.directory / name, pattern)
+            for name in NAMES
+            for pattern in PATTERNS.values()
+        )
+
+    await wait_until(has_intact_copies)
+    await cluster.wait_until_healthy()
+
+
+async def assert_sessions_are_intact(cluster, *names):
+    """The first of `names` gets the first request."""
+    async with cluster.create_client(*names) as client, run_coordinator(client) as coordinator:
+        assert coordinator.leadership.cluster_state == CLUSTER_STATE
+        expected = {entry.request.session_id: entry.request for entry in ENTRIES}
+        sessions = await coordinator.log.load_sessions(list(expected))
+        assert {key: session.request for key, session in sessions.items()} == expected
+        assert all(session.token_ids == list(range(10)) for session in sessions.values())
+
+
+async def assert_every_copy_is_intact(cluster):
+    await wait_for_intact_copies(cluster)
+    for name in NAMES:
+        await assert_sessions_are_intact(cluster, name)
+
+
+def flip_bit(cluster, name, target, generator):
+    directory = cluster.directory / name
+    if target in PATTERNS:
+        regions = bit_flips.find_pattern(directory, PATTERNS[target])
+    else:
+        regions = [generator.choice(bit_flips.STRUCTURES[target](directory))]
+    bit_flips.flip_bit(regions, generator)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("target", [*PATTERNS, *bit_flips.STRUCTURES])
+async def test_total_restart_with_a_flipped_bit(cluster, target, seed):
+    generator = random.Random(f"{target} {seed}")
+    await populate_log(cluster)
+    cluster.kill_nodes(*NAMES)
+    victim = generator.choice(NAMES[1:])  # Of three equal logs, the first is not used.
+    flip_bit(cluster, victim, target, generator)
+    for name in NAMES:
+        cluster.start_node(name)
+    await assert_sessions_are_intact(cluster, *sorted(NAMES, key=lambda name: name != victim))
+    await assert_every_copy_is_intact(cluster)
+
+
+async def flip_bit_in_running_node(cluster, name, target, seed):
+    await cluster.pause_node(name)
+    flip_bit(cluster, name, target, random.Random(seed))
+    cluster.signal_node(name, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("target", ["chunk_value", "id_key"])
+async def test_running_leader_is_repaired(cluster, target, seed):
+    await populate_log(cluster)
+    victim = await cluster.wait_until_healthy()
+    await flip_bit_in_running_node(cluster, victim, target, seed)
+    await assert_sessions_are_intact(cluster)
+    await assert_every_copy_is_intact(cluster)
+    assert [name for name in NAMES if "is damaged" in cluster.read_output(name)] == [victim]
+
+
+async def test_rolling_restart_does_not_copy_damage(cluster):
+    await populate_log(cluster)
+    victim = await cluster.wait_until_healthy()
+    first, second = (name for name in NAMES if name != victim)
+    cluster.kill_nodes(first)
+    await flip_bit_in_running_node(cluster, victim, "header_value", seed=0)
+    await assert_sessions_are_intact(cluster)
+    cluster.start_node(first)
+    await cluster.wait_until_healthy()
+    cluster.kill_nodes(second)
+    cluster.start_node(second)
+    await assert_every_copy_is_intact(cluster)
+
+
+async def test_empty_node_does_not_copy_from_members_that_differ(cluster):
+    await populate_log(cluster)
+    victim = await cluster.wait_until_healthy()
+    empty, intact = (name for name in NAMES if name != victim)
+    cluster.kill_nodes(empty)
+    cluster.wipe_directory(empty)
+    await flip_bit_in_running_node(cluster, victim, "header_value", seed=0)
+    cluster.start_node(empty)
+    async with cluster.create_client() as client:
+        reports = await wait_until(lambda: read_damage_reports(client))
+    assert f"{empty} has no recent data" in reports[empty]
+    assert not bit_flips.find_pattern(cluster.directory / empty, CLUSTER_STATE)
+
+    cluster.kill_nodes(*NAMES)  # The runbook's remedy.
+    for name in NAMES:
+        cluster.start_node(name, *(["--force-new-cluster"] if name == intact else []))
+    await assert_every_copy_is_intact(cluster)
