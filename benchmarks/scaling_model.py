@@ -148,7 +148,7 @@ def measure_takeover(world):
     for users in world.clients:
         users.repeat_commands()
     world.engine.run_for(TAKEOVER_S)
-    running_count = len(world.leader.core.admission.running)
+    running_count = len(world.leader.core.sessions.admission.running)
     print(
         f"  takeover: {cpu_times['main core']:.2f} s of the main core for {running_count} sessions"
     )

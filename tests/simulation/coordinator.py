@@ -3,6 +3,7 @@
 import math
 from copy import deepcopy
 from dataclasses import dataclass
+from typing import assert_never
 
 from splitserve.clock import TICK_INTERVAL_S
 from splitserve.coordinator import interface as events
@@ -10,6 +11,7 @@ from splitserve.coordinator.core import CoordinatorCore
 from splitserve.coordinator.schedulers.client import GroupFailedError
 from splitserve.membership.cluster_state import decode_cluster_record
 from splitserve.protocol.worker import Hello
+from splitserve.sessions.effects import LoadSession, LoadTags, SendToGateway
 from splitserve.tokenlog.entries import EpochAdvanced
 from splitserve.worker.interface import CommandError
 from tests.simulation.engine import Process, check_promise
@@ -50,7 +52,13 @@ class SimulatedCoordinator(Process):
             if worker.is_member
         }
         self.core = CoordinatorCore(
-            record, self.term, VOCAB_SIZE, world.settings, self, self.engine.now
+            record,
+            self.term,
+            VOCAB_SIZE,
+            world.settings,
+            self,
+            self.reserve_log_space,
+            self.engine.now,
         )
         self.call_repeatedly(TICK_INTERVAL_S, lambda: self.dispatch_event(events.Tick()))
         self.call_repeatedly(0.1, self._open_connections)
@@ -58,7 +66,8 @@ class SimulatedCoordinator(Process):
 
     def dispatch_event(self, event):
         try:
-            self.core.handle_event(event, self.engine.now)
+            for effect in self.core.handle_event(event, self.engine.now):
+                self.execute_effect(effect)
         except GroupFailedError:
             self.kill()
 
@@ -122,6 +131,25 @@ class SimulatedCoordinator(Process):
             self._entries = []
 
     # The core's effects
+
+    def execute_effect(self, effect):
+        match effect:
+            case SendToGateway(gateway_id, message):
+                self.send_to_gateway(gateway_id, message)
+            case events.AppendEntries(entries):
+                self.append_entries(entries)
+            case events.SendCommandBatch(index, batch):
+                self.send_to_group(index, batch)
+            case events.StartScheduler(start):
+                self.start_group(start)
+            case events.StopScheduler(index):
+                self.stop_group(index)
+            case LoadSession(session_id):
+                self.load_session(session_id)
+            case LoadTags(tags):
+                self.load_tags(tags)
+            case _:
+                assert_never(effect)
 
     def set_epoch(self, epoch):
         """Workers identify the coordinator by its connection, so frames need no stamp here."""

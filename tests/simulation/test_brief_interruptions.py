@@ -5,7 +5,8 @@ import dataclasses
 import pytest
 
 from splitserve.protocol.session import GetSession, SessionSnapshot, Unsubscribe
-from splitserve.sessions.admission.controller import OUTAGE_GRACE_S, RECONNECTION_HOLD_S
+from splitserve.sessions.admission.controller import RESERVATION_DURATION_S
+from splitserve.sessions.admission.groups import OUTAGE_GRACE_S
 from tests.simulation.test_group_races import replace_coordinator, start_session
 from tests.simulation.test_scripted_faults import RecordingGateway, create_world
 
@@ -13,7 +14,9 @@ from tests.simulation.test_scripted_faults import RecordingGateway, create_world
 @pytest.mark.parametrize("max_running", [1, 100], ids=["slots are full", "blocks are full"])
 def test_stopped_answer_keeps_its_capacity_only_briefly(max_running):
     def list_running():
-        return [sequence.request.session_id for sequence in world.leader.core.admission.running]
+        return [
+            sequence.request.session_id for sequence in world.leader.core.sessions.admission.running
+        ]
 
     world = create_world(2)
     world.settings = dataclasses.replace(world.settings, max_running=max_running)
@@ -25,7 +28,7 @@ def test_stopped_answer_keeps_its_capacity_only_briefly(max_running):
         gateway.open_session(channel)
     world.engine.run_for(0.02)
     running = list_running()
-    assert world.leader.core.admission.queued_count
+    assert world.leader.core.sessions.admission.queued_count
 
     gateway.send_command(Unsubscribe(0))
     world.engine.run_for(0.1)
@@ -34,7 +37,7 @@ def test_stopped_answer_keeps_its_capacity_only_briefly(max_running):
     assert sorted(list_running()) == sorted(running)
 
     gateway.send_command(Unsubscribe(10))
-    world.engine.run_for(RECONNECTION_HOLD_S + 0.15)
+    world.engine.run_for(RESERVATION_DURATION_S + 0.15)
     assert len(list_running()) == len(running) and "0" not in list_running()
 
 

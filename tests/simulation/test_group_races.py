@@ -27,7 +27,7 @@ def start_session(world):
     gateway.open_session(0)
     while not gateway.token_times:
         world.engine.run_for(0.001)
-    return gateway, next(iter(world.leader.core.admission.running.values())).group.index
+    return gateway, next(iter(world.leader.core.sessions.admission.running.values())).group.index
 
 
 def replace_coordinator(world):
@@ -56,13 +56,13 @@ def test_resumed_session_avoids_its_removed_group():
 def test_resumed_session_returns_to_its_group_despite_the_load():
     world = World(1, Replication.STREAM, (2,), (2,))
     gateway, index = start_session(world)
-    admission = world.leader.core.admission
+    admission = world.leader.core.sessions.admission
     [sequence] = admission.running
     while len(sequence.tokens) <= world.placement.block_size:
         world.engine.run_for(0.001)
     gateway.send_command(Unsubscribe(0))
     world.engine.run_for(0.1)
-    world.leader.core.groups[index].run_count += 1
+    world.leader.core.sessions.groups[index].capacity.assign_session(object(), block_count=0)
     gateway.send_command(GetSession(1, "0", "tenant", subscribe=True))
     while not admission.running:
         world.engine.run_for(0.001)

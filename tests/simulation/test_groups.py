@@ -17,7 +17,9 @@ from tests.simulation.world import World
 @pytest.fixture
 def world(monkeypatch):
     """Three groups with the largest pool, and no spare."""
-    monkeypatch.setattr("splitserve.sessions.admission.controller.LOAD_COST_TOKENS", 4 * BLOCK_SIZE)
+    monkeypatch.setattr(
+        "splitserve.sessions.admission.load_balancer.LOAD_COST_TOKENS", 4 * BLOCK_SIZE
+    )
     worlds = (World(seed, Replication.STREAM, (2,), (3,)) for seed in itertools.count())
     return next(
         world

@@ -77,7 +77,7 @@ def test_takeover_restarts_the_running_answers_before_the_queued_sessions():
         gateway.send_command(GetSession(10 + channel, str(channel), tenant, True, tag))
     world.engine.run_for(3)
     assert gateway.token_times.keys() - {0, 1} == {10, 11}
-    assert world.leader.core.admission.queued_count == 2
+    assert world.leader.core.sessions.admission.queued_count == 2
 
 
 def test_small_request_overtakes_one_that_does_not_fit():
@@ -94,7 +94,7 @@ def test_small_request_overtakes_one_that_does_not_fit():
 def test_large_request_starts_despite_a_steady_backlog_of_small_ones():
     world, gateway = start_slow_cluster()
     channels = itertools.count(1)
-    admission = world.leader.core.admission
+    admission = world.leader.core.sessions.admission
     while not admission.queued_count:
         open_session(world, gateway, next(channels), "a", world.rng.randint(9, 24))
     open_session(world, gateway, 0, "a", 120)

@@ -78,7 +78,7 @@ def test_full_queue_refuses_at_once_and_only_its_own_tenant():
     assert len(gateway.replies) == session_count
     codes = {reply.code for reply in gateway.replies.values() if isinstance(reply, Refused)}
     assert codes == {"capacity_exceeded"}
-    admission = world.leader.core.admission
+    admission = world.leader.core.sessions.admission
     assert admission.queued_count == world.settings.max_queued
 
     gateway.open_session(session_count, tenant="other")

@@ -2,9 +2,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from splitserve.coordinator.commit_queue import CommitQueue
 from splitserve.placement.replication import Replication
 from splitserve.protocol.peer import KV_RANGE
+from splitserve.tokenlog.commit_queue import CommitQueue
 from splitserve.worker.fencing import Membership
 from splitserve.worker.kv.cache import KvCache
 from tests.simulation.engine import ViolationError
@@ -39,9 +39,9 @@ def test_verification_withholds_wrong_tokens_and_fences_the_worker(seed):
     world.start_clients()
     world.engine.run_for(1)
     core = world.leader.core
-    world.wait_until(lambda: any(core.admission.running), "no sequence runs")
-    group = next(iter(core.admission.running.values())).group
-    worker_id = world.rng.choice(list(group.status.replicas))
+    world.wait_until(lambda: any(core.sessions.admission.running), "no sequence runs")
+    group = next(iter(core.sessions.admission.running.values())).group
+    worker_id = world.rng.choice(list(core.groups[group.index].status.replicas))
     world.workers[worker_id].device.damage_kv()
     world.engine.run_for(3)
     assert core.get_status().counters["disputed_tokens"] > 0

@@ -98,12 +98,10 @@ class World:
         self.wait_until(lambda: not any(c.request for c in self.clients), "a session is stuck")
         self.wait_until_healthy()
         core = self.leader.core
-        self.wait_until(lambda: not core.admission.running, "a sequence was leaked")
+        self.wait_until(lambda: not core.sessions.admission.running, "a sequence was leaked")
         self.engine.run_for(0.1)
         counts = {group.blocks.available_count for group in self.list_groups()}
-        counts |= {
-            g.available_block_count - g.unconfirmed_block_count for g in core.groups.values()
-        }
+        counts |= {g.capacity.free_block_count for g in core.sessions.groups.values()}
         check_promise(counts == {self.placement.block_count}, "blocks were leaked")
         self.leader.dispatch_event(SessionsExpired(list(self.log.sessions)))
         replicas = [worker.core.replica for worker in self.workers if worker.core.replica]

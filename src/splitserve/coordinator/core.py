@@ -7,7 +7,6 @@ from functools import partial
 
 from splitserve.clock import Clock, IntervalTimer
 from splitserve.coordinator import interface as events
-from splitserve.coordinator.commit_queue import CommitQueue
 from splitserve.coordinator.schedulers.client import GroupFailedError, GroupHandle, GroupTable
 from splitserve.coordinator.status import describe_cluster
 from splitserve.errors import UserError
@@ -22,20 +21,19 @@ from splitserve.protocol.session import (
     ChannelMessage,
     ClusterStatus,
     Refused,
-    Unsubscribe,
 )
-from splitserve.protocol.validation import ModelLimits
-from splitserve.sessions.admission.controller import Admission
-from splitserve.sessions.admission.labelling import PAGE_SIZE, BlockLabeller
-from splitserve.sessions.channels import Channel
-from splitserve.sessions.table import SessionTable
+from splitserve.sessions.effects import SendGroupCommand, SendToGateway
+from splitserve.sessions.manager import SessionManager
+from splitserve.sessions.table import ReserveLogSpace
 from splitserve.settings import Settings
+from splitserve.tokenlog.commit_queue import CommitQueue
 
-REVIEW_INTERVAL_S = 0.1
-SESSION_REVIEW_INTERVAL_S = 0.25
+RECONCILE_INTERVAL_S = 0.1
 
 
 class CoordinatorCore:
+    """Routes each event to the part that owns its state, and collects their effects."""
+
     def __init__(
         self,
         record: ClusterRecord,
@@ -43,32 +41,52 @@ class CoordinatorCore:
         vocab_size: int,
         settings: Settings,
         effects: events.Effects,
+        reserve_log_space: ReserveLogSpace,
         monotonic_s: float,
     ) -> None:
-        placement = record.placement
         clock = self._clock = Clock(monotonic_s)
-        commits = self._commits = CommitQueue(clock, effects)
-        groups = self.groups = GroupTable(record, vocab_size, settings, clock, effects)
-        limits = ModelLimits(vocab_size, placement.topology.context_length)
-        self._effects = effects
+        commits = self._commits = CommitQueue(clock)
         self._has_credentials = settings.has_credentials
-        self._review_timer = IntervalTimer(clock, REVIEW_INTERVAL_S)
-        self._session_timer = IntervalTimer(clock, SESSION_REVIEW_INTERVAL_S)
-        self._labeller = BlockLabeller(groups, placement.block_size, clock, effects)
-        self.admission = Admission(groups, self._labeller, placement.block_size, settings, clock)
-        self.sessions = SessionTable(term, limits, self.admission, commits, clock, effects)
-        self.membership = Membership(record, term, groups, settings, commits, clock, effects)
+        self._reconcile_timer = IntervalTimer(clock, RECONCILE_INTERVAL_S)
+        self._change_replies: list[SendToGateway] = []
+        self.sessions = SessionManager(
+            term,
+            record.placement,
+            record.group_modes,
+            vocab_size,
+            settings,
+            commits,
+            reserve_log_space,
+            clock,
+        )
+        self.groups = GroupTable(record, vocab_size, settings, clock, self.sessions)
+        self.membership = Membership(record, term, self.groups, settings, commits, clock, effects)
 
-    def handle_event(self, event: events.Event, monotonic_s: float) -> None:
-        """Raises `GroupFailedError` if the term cannot continue."""
+    def handle_event(self, event: events.Event, monotonic_s: float) -> list[events.Effect]:
+        """Return the effects that the caller must execute before it passes the next event.
+
+        Raises `GroupFailedError` if the term cannot continue.
+        """
         self._clock.advance_to(monotonic_s)
         self._dispatch_event(event)
-        self._commits.flush_queue()
-        self.groups.flush_commands()
-        self.sessions.channels.flush_updates()
+        self._commits.run_due_actions()
+        return self._take_effects()
 
     def get_status(self) -> ClusterStatus:
-        return describe_cluster(self.membership, self.admission, self._commits)
+        return describe_cluster(self.membership, self.sessions, self._commits)
+
+    def _take_effects(self) -> list[events.Effect]:
+        effects: list[events.Effect] = [*self._change_replies]
+        self._change_replies.clear()
+        if entries := self._commits.take_entries():
+            effects.append(events.AppendEntries(entries))
+        for effect in self.sessions.take_effects():
+            if isinstance(effect, SendGroupCommand):
+                if group := self.groups.get(effect.index):  # The same event may have stopped it.
+                    group.send_command(effect.command)
+            else:
+                effects.append(effect)
+        return effects + self.groups.take_effects()
 
     def _dispatch_event(self, event: events.Event) -> None:
         match event:
@@ -79,17 +97,15 @@ class CoordinatorCore:
             case events.EntriesCommitted(entry_count):
                 self._commits.record_commit(entry_count)
             case events.GatewayMessage(gateway_id, message):
-                self._handle_gateway_message(Channel(gateway_id, message.channel), message)
+                self._handle_gateway_message(gateway_id, message)
             case events.GatewayDisconnected(gateway_id):
-                self.sessions.channels.close_gateway(gateway_id)
+                self.sessions.remove_gateway(gateway_id)
             case events.SessionsLoaded(session_ids, sessions):
-                for session_id in session_ids:
-                    self.sessions.handle_load(session_id, sessions.get(session_id))
-            case events.TagsLoaded():
-                self._labeller.apply_page(event)
-                self.admission.requeue_unlabelled_sequences()
+                self.sessions.handle_loaded_sessions(session_ids, sessions)
+            case events.TagsLoaded(tags, tagged_sessions):
+                self.sessions.handle_loaded_tags(tags, tagged_sessions)
             case events.SessionsExpired(tags):
-                self.groups.broadcast_command(group_messages.EraseTags(list(tags)))
+                self.sessions.handle_expired_tags(tags)
             case events.WorkerConnected():
                 self.membership.handle_connection(event)
             case events.WorkerDisconnected():
@@ -104,50 +120,37 @@ class CoordinatorCore:
                 raise GroupFailedError(f"the process of group {index} has exited")
 
     def _handle_tick(self) -> None:
-        if self._review_timer.restart_if_due():
+        if self._reconcile_timer.restart_if_due():
             self.groups.check_processes()
             self.groups.broadcast_command(group_messages.RenewLease(self._commits.lease_s))
             self.membership.reconcile_slots()
-            self.admission.evacuate_groups()
-            self.admission.expire_holds()
-        if self._session_timer.restart_if_due():
-            self.sessions.review_sessions()
-        self.admission.admit_sequences()
-        # After a takeover, the log's reads go first to the sessions that clients are waiting for.
-        if self.sessions.loading_count < PAGE_SIZE:
-            self._labeller.request_page()
+        self.sessions.handle_tick()
 
     def _handle_group_message(self, group: GroupHandle, message: group_messages.GroupEvent) -> None:
-        match message:
-            case group_messages.GroupOutput():
-                self.admission.confirm_runs(group, message)
-                self.sessions.handle_output(message)
-                self.admission.requeue_declined_runs(message.declined_run_ids)
-            case group_messages.GroupStatus():
-                group.record_status(message)
-                self.membership.epochs.append_proposals()
-            case group_messages.BlocksAdopted(chain_lengths):
-                self._labeller.record_adoption(group, chain_lengths)
-                self.admission.requeue_adopted_sequences(group)
-            case group_messages.WorkerDefect():
-                self.membership.handle_defect(group.index, message)
+        if isinstance(message, group_messages.WorkerDefect):
+            self.membership.handle_defect(group.index, message)
+            return
+        self.sessions.handle_group_message(group.index, message)
+        if isinstance(message, group_messages.GroupStatus):
+            group.record_status(message)
+            self.membership.epochs.append_proposals()
 
-    def _handle_gateway_message(self, channel: Channel, message: ChannelMessage) -> None:
-        if isinstance(message, Unsubscribe):
-            self.sessions.close_channel(channel)
-        elif isinstance(message, ChangeWorker | ChangeGroup):
-            self._handle_change(channel, message)
+    def _handle_gateway_message(self, gateway_id: int, message: ChannelMessage) -> None:
+        if isinstance(message, ChangeWorker | ChangeGroup):
+            self._handle_change(gateway_id, message)
         else:
-            self.sessions.handle_command(channel, message)
+            self.sessions.handle_command(gateway_id, message)
 
-    def _handle_change(self, channel: Channel, change: ChangeWorker | ChangeGroup) -> None:
-        send_reply = partial(self._effects.send_to_gateway, channel.gateway_id)
+    def _handle_change(self, gateway_id: int, change: ChangeWorker | ChangeGroup) -> None:
+        def send_reply(reply: Accepted | Refused) -> None:
+            self._change_replies.append(SendToGateway(gateway_id, reply))
+
         try:
             if isinstance(change, ChangeWorker):
                 change_worker(self.membership, change, has_credentials=self._has_credentials)
             else:
                 change_group(self.membership, change)
         except UserError as error:
-            send_reply(Refused(channel.number, "invalid_request", str(error)))
+            send_reply(Refused(change.channel, "invalid_request", str(error)))
         else:
-            self.membership.epochs.run_after_commit(partial(send_reply, Accepted(channel.number)))
+            self.membership.epochs.run_after_commit(partial(send_reply, Accepted(change.channel)))

@@ -1,4 +1,4 @@
-"""The boundary of the I/O-free cores: the events that go in and the effects that come out."""
+"""The boundary of the I/O-free core: the events that go in and the effects that come out."""
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -6,7 +6,8 @@ from typing import Protocol
 
 from splitserve.placement.topology import Slot
 from splitserve.protocol.scheduler import CommandBatch, GroupEvent, StartGroup
-from splitserve.protocol.session import ChannelMessage, SessionRequest, ToGateway
+from splitserve.protocol.session import ChannelMessage
+from splitserve.sessions.effects import LoadSession, LoadTags, SendToGateway
 from splitserve.tokenlog.entries import LogEntry, StoredSession
 
 
@@ -111,6 +112,43 @@ Event = (
 )
 
 
+@dataclass(slots=True)
+class StartScheduler:
+    """Run a `GroupCore` in its own process."""
+
+    start: StartGroup
+
+
+@dataclass(slots=True)
+class StopScheduler:
+    """End a group's process, without any further event."""
+
+    index: int
+
+
+@dataclass(slots=True)
+class SendCommandBatch:
+    index: int
+    batch: CommandBatch
+
+
+@dataclass(slots=True)
+class AppendEntries:
+    entries: list[LogEntry]
+
+
+# The caller executes them in order, without blocking. Outcomes arrive later, as events.
+Effect = (
+    StartScheduler
+    | StopScheduler
+    | SendCommandBatch
+    | SendToGateway
+    | AppendEntries
+    | LoadSession
+    | LoadTags
+)
+
+
 class Effects(Protocol):
     """No method blocks, fails or calls back into the core. Outcomes arrive later, as events."""
 
@@ -133,22 +171,3 @@ class Effects(Protocol):
 
     def free_worker_memory(self, worker_id: int) -> None:
         """Erase the KV and the loaded weights of a worker that stays connected."""
-
-    def start_group(self, start: StartGroup) -> None:
-        """Run a `GroupCore` in its own process."""
-
-    def stop_group(self, index: int) -> None:
-        """End the group's process, without any further event."""
-
-    def send_to_group(self, index: int, batch: CommandBatch) -> None: ...
-
-    def send_to_gateway(self, gateway_id: int, message: ToGateway) -> None: ...
-
-    def reserve_log_space(self, request: SessionRequest) -> str | None:
-        """Reserve the log's space for a new session, or return at once why there is none."""
-
-    def append_entries(self, entries: Sequence[LogEntry]) -> None: ...
-
-    def load_session(self, session_id: str) -> None: ...
-
-    def load_tags(self, tags: Sequence[int]) -> None: ...

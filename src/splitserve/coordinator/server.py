@@ -4,7 +4,6 @@ import asyncio
 import gc
 import logging
 
-from splitserve.coordinator.commit_queue import LOG_OUTAGE
 from splitserve.coordinator.config import CoordinatorConfig
 from splitserve.coordinator.election.leader_transfer import PreemptionMonitor
 from splitserve.coordinator.election.warm_endpoint import WarmEndpoint
@@ -23,6 +22,7 @@ from splitserve.protocol.session import Announcement, ClusterStatus, FromGateway
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.settings import Settings
 from splitserve.tokenlog.chunks import TOKEN_SIZE
+from splitserve.tokenlog.commit_queue import LOG_OUTAGE
 from splitserve.tokenlog.damage_reports import describe_log_problem
 from splitserve.tokenlog.election import win_election
 from splitserve.tokenlog.etcd import EtcdClient

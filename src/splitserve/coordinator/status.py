@@ -3,7 +3,6 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from splitserve.coordinator.commit_queue import LOG_OUTAGE, CommitQueue
 from splitserve.membership.membership import Membership
 from splitserve.membership.worker_state import Worker
 from splitserve.protocol.session import (
@@ -14,7 +13,8 @@ from splitserve.protocol.session import (
     WorkerState,
     WorkerStatus,
 )
-from splitserve.sessions.admission.controller import Admission
+from splitserve.sessions.manager import SessionManager
+from splitserve.tokenlog.commit_queue import LOG_OUTAGE, CommitQueue
 
 COUNTER_NAMES = (
     "steps",
@@ -34,15 +34,16 @@ COUNTER_NAMES = (
 
 
 def describe_cluster(
-    membership: Membership, admission: Admission, commits: CommitQueue
+    membership: Membership, sessions: SessionManager, commits: CommitQueue
 ) -> ClusterStatus:
     groups = membership.groups.values()
-    outage = LOG_OUTAGE if commits.is_unavailable else _describe_outage(membership, admission)
+    outage = LOG_OUTAGE if commits.is_unavailable else _describe_outage(membership, sessions)
     degradations = list(_find_degradations(membership))
     counters = Counter(dict.fromkeys(COUNTER_NAMES, 0))
     for group in groups:
         counters.update(group.status.counters)
     block_count = len(groups) * membership.record.placement.block_count
+    available_count = sum(g.capacity.reported_block_count for g in sessions.groups.values())
     status = ClusterStatus(
         state="unavailable" if outage else "degraded" if degradations else "healthy",
         reason=outage or "; ".join(degradations) or None,
@@ -50,13 +51,13 @@ def describe_cluster(
         eviction_count=membership.epochs.eviction_count,
         shards=_describe_shards(membership),
         workers=[_describe_worker(membership, worker) for worker in membership.workers.values()],
-        groups=list(_describe_groups(membership)),
+        groups=list(_describe_groups(membership, sessions)),
         degraded_roles=("worker",) if degradations else (),
         counters=dict(counters),
         gauges={
-            "num_requests_running": len(admission.running),
-            "num_requests_waiting": admission.queued_count,
-            "kv_cache_usage_perc": 1 - sum(g.available_block_count for g in groups) / block_count,
+            "num_requests_running": len(sessions.admission.running),
+            "num_requests_waiting": sessions.admission.queued_count,
+            "kv_cache_usage_perc": 1 - available_count / block_count,
             "device_steps": sum(group.status.step_count for group in groups),
             "device_overruns": sum(group.status.overrun_count for group in groups),
         },
@@ -65,11 +66,13 @@ def describe_cluster(
     return status.add_degradation("log", LOG_OUTAGE) if is_log_late else status
 
 
-def _describe_outage(membership: Membership, admission: Admission) -> str | None:
-    if (outage := membership.groups.describe_outage()) is None:
+def _describe_outage(membership: Membership, sessions: SessionManager) -> str | None:
+    if (outage := sessions.groups.describe_outage()) is None:
         return None
     members = [worker for worker in membership.workers.values() if worker.record.is_member]
-    if admission.is_taking_over and not any(worker.missing_weight_bytes for worker in members):
+    if sessions.groups.is_taking_over and not any(
+        worker.missing_weight_bytes for worker in members
+    ):
         return "the coordinator is contacting the workers after its election"
     if any(worker.pool and not worker.has_weights for worker in members):
         loaded_count = sum(worker.has_weights for worker in members)
@@ -77,11 +80,13 @@ def _describe_outage(membership: Membership, admission: Admission) -> str | None
     return outage
 
 
-def _describe_groups(membership: Membership) -> Iterator[GroupSummary]:
+def _describe_groups(membership: Membership, sessions: SessionManager) -> Iterator[GroupSummary]:
     for index in membership.record.list_groups():
-        group = membership.groups[index]
+        group = sessions.groups[index]
         state: GroupState = "serving" if group.is_serving else "unavailable"
-        yield GroupSummary(index, state if group.is_active else "draining", group.run_count)
+        yield GroupSummary(
+            index, state if group.is_active else "draining", group.capacity.session_count
+        )
 
 
 def _describe_worker(membership: Membership, worker: Worker) -> WorkerStatus:

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Sequence
+from typing import assert_never
 
 from splitserve.clock import TICK_INTERVAL_S
 from splitserve.coordinator import interface as events
@@ -15,12 +16,12 @@ from splitserve.coordinator.schedulers.process_pool import GroupProcess, GroupPr
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.membership.provisioning.worker_client import ClientContext, WorkerClient
 from splitserve.placement.topology import Slot
-from splitserve.protocol.scheduler import CommandBatch, GroupEvent, StartGroup
-from splitserve.protocol.session import SessionRequest, ToGateway
+from splitserve.protocol.scheduler import GroupEvent, StartGroup
+from splitserve.protocol.session import SessionRequest
 from splitserve.protocol.worker import Hello
 from splitserve.rpc.endpoint import Endpoint
+from splitserve.sessions.effects import LoadSession, LoadTags, SendToGateway
 from splitserve.tokenlog.election import Leadership
-from splitserve.tokenlog.entries import LogEntry
 from splitserve.tokenlog.etcd import EtcdClient
 from splitserve.tokenlog.etcd_space import EtcdSpaceMonitor
 from splitserve.tokenlog.log import TokenLog
@@ -37,7 +38,7 @@ LOAD_PAGE_SIZE = 256
 
 
 class Term:
-    """Implements the core's `Effects` and the log's `LogListener`."""
+    """Executes the core's effects, and implements the log's `LogListener`."""
 
     _context: ClientContext
 
@@ -91,7 +92,13 @@ class Term:
             )
             vocab_size = store.model.config.vocab_size
             self.core = CoordinatorCore(
-                record, leadership.epoch, vocab_size, config.settings, self, time.monotonic()
+                record,
+                leadership.epoch,
+                vocab_size,
+                config.settings,
+                self,
+                self._reserve_log_space,
+                time.monotonic(),
             )
             try:
                 self._gateways.send_announcement()
@@ -124,7 +131,8 @@ class Term:
         if self.core is None:
             return
         try:
-            self.core.handle_event(event, time.monotonic())
+            for effect in self.core.handle_event(event, time.monotonic()):
+                self._execute_effect(effect)
         except Exception as error:
             # The core may be inconsistent. The next term rebuilds it from the log and the workers.
             self.core = None
@@ -139,9 +147,28 @@ class Term:
         self.dispatch_event(events.SessionsExpired(tags))
 
     def is_session_loaded(self, tag: int) -> bool:
-        return self.core is not None and self.core.sessions.is_loaded(tag)
+        return self.core is not None and self.core.sessions.table.is_loaded(tag)
 
     # Effects
+
+    def _execute_effect(self, effect: events.Effect) -> None:
+        match effect:
+            case SendToGateway(gateway_id, message):
+                self._gateways.send_message(gateway_id, message)
+            case events.AppendEntries(entries):
+                self._log.append_entries(entries)
+            case events.SendCommandBatch(index, batch):
+                self._groups[index].send_message(batch)
+            case events.StartScheduler(start):
+                self._start_group(start)
+            case events.StopScheduler(index):
+                self._groups.pop(index).close()
+            case LoadSession(session_id):
+                self._load_session(session_id)
+            case LoadTags(tags):
+                self._load_tags(tags)
+            case _:
+                assert_never(effect)
 
     def set_epoch(self, epoch: int) -> None:
         self._endpoint.epoch = epoch
@@ -166,7 +193,7 @@ class Term:
     def free_worker_memory(self, worker_id: int) -> None:
         self._workers[worker_id].free_memory()
 
-    def start_group(self, start: StartGroup) -> None:
+    def _start_group(self, start: StartGroup) -> None:
         def dispatch_message(message: GroupEvent | None) -> None:
             index = start.index
             self.dispatch_event(
@@ -177,29 +204,17 @@ class Term:
         process.set_handler(dispatch_message)
         process.send_message(start)
 
-    def stop_group(self, index: int) -> None:
-        self._groups.pop(index).close()
-
-    def send_to_group(self, index: int, batch: CommandBatch) -> None:
-        self._groups[index].send_message(batch)
-
-    def send_to_gateway(self, gateway_id: int, message: ToGateway) -> None:
-        self._gateways.send_message(gateway_id, message)
-
-    def reserve_log_space(self, request: SessionRequest) -> str | None:
+    def _reserve_log_space(self, request: SessionRequest) -> str | None:
         usage = self._log_space.usage
         return self._log.reserve_space(request, usage) if usage else None
 
-    def append_entries(self, entries: Sequence[LogEntry]) -> None:
-        self._log.append_entries(entries)
-
-    def load_session(self, session_id: str) -> None:
+    def _load_session(self, session_id: str) -> None:
         # After a takeover, hundreds of requests arrive in one iteration of the event loop.
         if not self._requested_session_ids:
             self._context.tasks.create_task(self._load_requested_sessions())
         self._requested_session_ids.append(session_id)
 
-    def load_tags(self, tags: Sequence[int]) -> None:
+    def _load_tags(self, tags: Sequence[int]) -> None:
         async def load_tagged_sessions() -> None:
             sessions = await self._log.load_tagged_sessions(tags)
             self.dispatch_event(events.TagsLoaded(tags, sessions))
@@ -228,28 +243,29 @@ class Term:
 
     async def _log_progress(self, core: CoordinatorCore) -> None:
         """Log the phases of a takeover, until 99% of the sessions have started."""
+        sessions, admission = core.sessions, core.sessions.admission
         elapsed_s, is_finished = 0.0, False
         while elapsed_s < PROGRESS_DURATION_S and not is_finished:
             await asyncio.sleep(PROGRESS_INTERVAL_S)
-            elapsed_s, admission = time.monotonic() - self._elected_at, core.admission
-            started_count = sum(not run.unconfirmed_bytes for run in admission.running.values())
+            elapsed_s = time.monotonic() - self._elected_at
+            started_count = sum(item.is_confirmed for item in admission.running.values())
             logger.info(
                 "%.2f s after the election (CPU %.2f s): %d workers ready, %d groups adopted; "
                 "%d sessions loading, %d queued, %d assigned, %d started; %d commits",
                 elapsed_s,
                 time.process_time() - self._start_cpu_s,
                 sum(worker.has_weights for worker in core.membership.workers.values()),
-                sum(group.is_adopted for group in core.groups.values()),
-                core.sessions.loading_count,
+                sum(group.is_adopted for group in sessions.groups.values()),
+                sessions.table.loading_count,
                 admission.queued_count,
                 len(admission.running),
                 started_count,
                 self._log.counters["log_commits"],
             )
             total_count = (
-                core.sessions.loading_count + admission.queued_count + len(admission.running)
+                sessions.table.loading_count + admission.queued_count + len(admission.running)
             )
-            is_finished = started_count >= 0.99 * total_count and not admission.is_taking_over
+            is_finished = started_count >= 0.99 * total_count and not sessions.groups.is_taking_over
 
     async def _send_ticks(self) -> None:
         while True:

@@ -16,6 +16,7 @@ _REFUSAL_STATUSES: dict[RefusalCode, int] = {
     "invalid_request": 400,
     "session_not_found": 404,
     "capacity_exceeded": 429,
+    "internal_error": 500,
     "redundancy_exhausted": 503,
 }
 

@@ -49,7 +49,9 @@ def change_group(membership: Membership, change: ChangeGroup) -> None:
             _check_spare_count(membership)
         modes[index : index + 1] = ["active"]
     elif is_present:
-        if not any(g.is_serving and g.is_active for g in groups.values() if g.index != index):
+        if not any(
+            g.view.is_serving and g.view.is_active for g in groups.values() if g.index != index
+        ):
             raise UserError(f"group {index} cannot drain, because no other group is serving")
         modes[index] = "draining"
     elif not 0 <= index < len(modes):

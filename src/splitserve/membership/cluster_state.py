@@ -7,12 +7,11 @@ import msgspec
 
 from splitserve.errors import check_format_version
 from splitserve.placement.planner import Placement, ShardSize, list_slots
-from splitserve.placement.topology import Slot, Topology
+from splitserve.placement.topology import GroupMode, Slot, Topology
 
 FORMAT_VERSION = 2
 
 WorkerMode = Literal["active", "draining", "removing", "removed"]
-GroupMode = Literal["active", "draining", "removed"]
 
 
 class WorkerRecord(msgspec.Struct):

@@ -5,9 +5,9 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from splitserve.coordinator.commit_queue import CommitQueue
 from splitserve.coordinator.schedulers.client import GroupHandle
 from splitserve.membership.cluster_state import ClusterRecord, encode_cluster_record
+from splitserve.tokenlog.commit_queue import CommitQueue
 from splitserve.tokenlog.entries import EpochAdvanced
 
 

@@ -10,7 +10,6 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from splitserve.clock import TAKEOVER_GRACE_S, Clock
-from splitserve.coordinator.commit_queue import CommitQueue
 from splitserve.coordinator.interface import (
     Effects,
     KvPoolReady,
@@ -33,6 +32,7 @@ from splitserve.protocol.scheduler import (
 )
 from splitserve.protocol.worker import AttachScheduler
 from splitserve.settings import Settings
+from splitserve.tokenlog.commit_queue import CommitQueue
 
 logger = logging.getLogger(__name__)
 
@@ -201,9 +201,7 @@ class Membership:
     def reconcile_slots(self) -> None:
         # Just after a takeover, a group looks idle because its sessions are still being loaded.
         for index, group in self.groups.items() if self._clock.now > TAKEOVER_GRACE_S else ():
-            if self.record.group_modes[index] == "draining" and not (
-                group.run_count or group.hold_count
-            ):
+            if self.record.group_modes[index] == "draining" and group.view.capacity.is_idle:
                 self._remove_group(index)
         for worker in list(self.workers.values()):
             if slot := worker.member_slot:
@@ -266,7 +264,7 @@ class Membership:
 
         That discards all KV, so it waits until no session has run for an eviction timeout.
         """
-        if any(group.is_serving and group.run_count for group in self.groups.values()):
+        if any(g.view.is_serving and g.view.capacity.session_count for g in self.groups.values()):
             self._busy_at = self._clock.now
         if self._clock.now - self._busy_at < max(self._eviction_timeout_s, TAKEOVER_GRACE_S):
             return

@@ -1,6 +1,6 @@
 """The shape of a cluster: its groups, shards and replicas."""
 
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -19,6 +19,9 @@ class Topology(msgspec.Struct, frozen=True):
     @property
     def slot_count(self) -> int:
         return self.shard_count * self.copy_count * self.group_count
+
+
+GroupMode = Literal["active", "draining", "removed"]
 
 
 class Slot(NamedTuple):

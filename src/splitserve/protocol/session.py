@@ -14,7 +14,11 @@ from splitserve.tensor.sampling import SamplingParams
 
 FinishReason = Literal["stop", "length", "cancelled", "error"]
 RefusalCode = Literal[
-    "redundancy_exhausted", "capacity_exceeded", "session_not_found", "invalid_request"
+    "redundancy_exhausted",
+    "capacity_exceeded",
+    "session_not_found",
+    "invalid_request",
+    "internal_error",
 ]
 ClusterState = Literal["healthy", "degraded", "unavailable"]
 GroupState = Literal["serving", "draining", "unavailable"]

@@ -3,7 +3,6 @@
 from collections import defaultdict
 from typing import NamedTuple
 
-from splitserve.coordinator.interface import Effects
 from splitserve.protocol.session import (
     FinishReason,
     RefusalCode,
@@ -13,16 +12,21 @@ from splitserve.protocol.session import (
     SessionUpdates,
     ToGateway,
 )
+from splitserve.sessions.effects import SendToGateway, SessionEffect
 from splitserve.tokenlog.entries import TokensAppended
 
 
 class Channel(NamedTuple):
+    """Identifies one request of one gateway connection."""
+
     gateway_id: int
     number: int
 
 
 class ChannelTable:
-    def __init__(self, effects: Effects) -> None:
+    """A channel is a request until its reply, and may be a subscription from then on."""
+
+    def __init__(self, effects: list[SessionEffect]) -> None:
         self.requests: dict[Channel, SessionCommand] = {}  # Not yet answered.
         self._effects = effects
         self._subscribed_tags: dict[Channel, int] = {}
@@ -53,7 +57,7 @@ class ChannelTable:
 
     def send_reply(self, channel: Channel, message: ToGateway) -> None:
         self.close_channel(channel)
-        self._effects.send_to_gateway(channel.gateway_id, message)
+        self._effects.append(SendToGateway(channel.gateway_id, message))
 
     def send_refusal(self, channel: Channel, code: RefusalCode, message: str) -> None:
         self.send_reply(channel, Refused(channel.number, code, message))
@@ -83,8 +87,11 @@ class ChannelTable:
                 update = SessionUpdate(channel.number, position, [token_id], None, None, logprobs)
                 updates[channel.gateway_id].append(update)
 
-    def flush_updates(self) -> None:
-        """Send each gateway one frame with all its updates."""
-        for gateway_id, updates in self._updates.items():
-            self._effects.send_to_gateway(gateway_id, SessionUpdates(updates))
+    def take_updates(self) -> list[SendToGateway]:
+        """Return one message for each gateway, with all of its updates since the last call."""
+        effects = [
+            SendToGateway(gateway_id, SessionUpdates(updates))
+            for gateway_id, updates in self._updates.items()
+        ]
         self._updates.clear()
+        return effects

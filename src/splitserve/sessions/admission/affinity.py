@@ -1,19 +1,20 @@
-"""Estimates how much of a sequence a group has cached.
+"""Estimates how much of a session's prefix a group has cached.
 
 The estimate only chooses a group. The group compares tokens, so a wrong one costs only time.
 """
 
 import bisect
 from collections import OrderedDict
+from collections.abc import Mapping
 
 from xxhash import xxh3_64_intdigest
 
-from splitserve.scheduler.sequence import Sequence
+from splitserve.sessions.session import Session
 
 
-def hash_prefixes(sequence: Sequence, block_size: int) -> list[int]:
+def hash_prefixes(session: Session, block_size: int) -> list[int]:
     """Return a hash of the tenant and the tokens up to the end of each full block."""
-    tokens, digest = memoryview(sequence.tokens), xxh3_64_intdigest(sequence.tenant.encode())
+    tokens, digest = memoryview(session.tokens), xxh3_64_intdigest(session.tenant.encode())
     return [
         digest := xxh3_64_intdigest(tokens[end - block_size : end], digest)
         for end in range(block_size, len(tokens), block_size)
@@ -21,11 +22,15 @@ def hash_prefixes(sequence: Sequence, block_size: int) -> list[int]:
 
 
 class AffinityIndex:
-    """The prefixes that a group has run, evicted in the same order as its blocks."""
+    """The prefixes that a group has run, evicted in the same order as its blocks.
+
+    It also has the blocks that the group adopted at a takeover, which are known only by tag.
+    """
 
     def __init__(self, block_count: int) -> None:
         self._block_count = block_count
         self._hashes: OrderedDict[int, None] = OrderedDict()  # Least recently used first.
+        self._adopted_counts: dict[int, int] = {}  # By tag, as in `BlocksAdopted`.
 
     def add_prefixes(self, hashes: list[int]) -> None:
         for digest in reversed(hashes):  # A prefix outlives its extensions.
@@ -34,7 +39,18 @@ class AffinityIndex:
         while len(self._hashes) > self._block_count:
             self._hashes.popitem(last=False)
 
-    def count_cached_blocks(self, hashes: list[int]) -> int:
+    def add_adopted_blocks(self, block_counts: Mapping[int, int]) -> None:
+        self._adopted_counts.update(block_counts)
+
+    def discard_adopted_blocks(self, tag: int) -> None:
+        self._adopted_counts.pop(tag, None)
+
+    def count_adopted_blocks(self, tag: int) -> int:
+        return self._adopted_counts.get(tag, 0)
+
+    def count_cached_blocks(self, tag: int, hashes: list[int]) -> int:
+        adopted_count = min(self.count_adopted_blocks(tag), len(hashes))
         if not hashes or hashes[0] not in self._hashes:
-            return 0
-        return bisect.bisect(hashes, False, key=lambda digest: digest not in self._hashes)
+            return adopted_count
+        matched_count = bisect.bisect(hashes, False, key=lambda digest: digest not in self._hashes)
+        return max(adopted_count, matched_count)

@@ -1,290 +1,253 @@
-"""Queues sequences, and assigns them to groups by prefix affinity and load."""
+"""Moves sessions from the admission queue to the replica groups, and tracks where each runs."""
 
 import itertools
 from collections import Counter
-from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import NamedTuple
 
-from splitserve.clock import TAKEOVER_GRACE_S, Clock
-from splitserve.coordinator.schedulers.client import GroupHandle, GroupTable
+from splitserve.clock import Clock
+from splitserve.placement.planner import Placement
 from splitserve.protocol.scheduler import EraseTags, GroupOutput, StartSequence, StopSequence
 from splitserve.rpc.frame import MAX_BODY_SIZE
-from splitserve.scheduler.sequence import Sequence
 from splitserve.sessions.admission.affinity import hash_prefixes
 from splitserve.sessions.admission.backfill import BackfillBudget
-from splitserve.sessions.admission.labelling import BlockLabeller
+from splitserve.sessions.admission.groups import GroupView, GroupViews
+from splitserve.sessions.admission.load_balancer import choose_group, find_cheapest_group
+from splitserve.sessions.admission.prefix_recovery import PrefixRecovery
 from splitserve.sessions.admission.queue import AdmissionQueue, QueueEntry
+from splitserve.sessions.effects import SendGroupCommand, SessionEffect
+from splitserve.sessions.session import Session
 from splitserve.settings import Settings
 
-LOAD_COST_TOKENS = 200  # The cached tokens worth giving up for a group with one sequence fewer.
-SHORT_PROMPT_BLOCKS = 2  # With no more to compute, a prompt overtakes the long ones in its group.
 MAX_STARTS_PER_CALL = 256  # The next tick continues, so the log's heartbeat is not delayed.
 MAX_UNCONFIRMED_BYTES = MAX_BODY_SIZE // 4  # Of requests on their way to the groups.
-RECONNECTION_HOLD_S = 0.5
-OUTAGE_GRACE_S = 2.0  # As long as the failure detector waits for a silent worker.
-EVACUATION_DELAY_S = 1.0  # A move recomputes the whole context, which a reconnection does not.
+RESERVATION_DURATION_S = 0.5
+MIGRATION_DELAY_S = 1.0  # A migration recomputes the whole context, which a reconnection does not.
 
 
 @dataclass(slots=True, eq=False)
-class Run:
-    """One assignment of a sequence to a group."""
+class Assignment:
+    """One start of a session in a group. Output that names an ended assignment is ignored."""
 
-    run_id: int
-    sequence: Sequence
-    group: GroupHandle
-    unconfirmed_block_count: int
-    unconfirmed_bytes: int
-    has_priority: bool  # In the queue, if the group declines it.
-
-
-class Hold(NamedTuple):
-    """Capacity that a stopped answer keeps in its group, in case its client reconnects."""
-
-    group: GroupHandle
-    block_count: int
-    expires_at: float
+    assignment_id: int
+    session: Session
+    group: GroupView
+    request_size: int
+    has_priority: bool  # As its queue entry had.
+    is_confirmed: bool = False
 
 
-class Admission:
+class AdmissionController:
+    """Owns the assignments. The queue decides which session is next, and the balancer where."""
+
     def __init__(
         self,
-        groups: GroupTable,
-        labeller: BlockLabeller,
-        block_size: int,
+        groups: GroupViews,
+        recovery: PrefixRecovery,
+        placement: Placement,
         settings: Settings,
         clock: Clock,
+        effects: list[SessionEffect],
     ) -> None:
-        self.running: dict[Sequence, Run] = {}
-        self.runs_by_id: dict[int, Run] = {}
+        self.running: dict[Session, Assignment] = {}
+        self.assignments_by_id: dict[int, Assignment] = {}
         self._groups = groups
-        self._labeller = labeller
-        self._block_size = block_size
-        self._settings = settings
+        self._recovery = recovery
+        self._block_size = placement.block_size
+        self._max_queued = settings.max_queued
         self._clock = clock
-        self._unconfirmed_bytes = 0
-        self._run_ids = itertools.count(1)
+        self._effects = effects
         self._queue = AdmissionQueue()
-        self._backfill = BackfillBudget(groups._record.placement.block_count)
-        self._tenant_loads: Counter[str] = Counter()
-        self._holds: dict[Sequence, Hold] = {}
+        self._backfill = BackfillBudget(placement.block_count)
+        self._assignment_ids = itertools.count(1)
+        self._running_counts: Counter[str] = Counter()  # By tenant.
+        self._unconfirmed_bytes = 0
 
     @property
     def queued_count(self) -> int:
         return len(self._queue)
 
-    @property
-    def is_taking_over(self) -> bool:
-        is_early = self._clock.now < TAKEOVER_GRACE_S
-        return is_early and not all(group.is_adopted for group in self._groups.values())
-
-    @property
-    def is_outage_new(self) -> bool:
-        """Whether a reconnection or a standby's takeover may still end the outage in time."""
-        serving_at = max(group.serving_at for group in self._groups.values() if group.is_active)
-        return serving_at > 0 and self._clock.now < serving_at + OUTAGE_GRACE_S
-
-    @property
-    def is_cache_unknown(self) -> bool:
-        return self.is_taking_over or self._labeller.is_awaited
-
     def is_queue_full(self, tenant: str) -> bool:
-        return self._queue.count_tenant_entries(tenant) >= self._settings.max_queued
+        return self._queue.count_tenant_entries(tenant) >= self._max_queued
 
-    def is_interrupted(self, sequence: Sequence, *, is_stream_open: bool) -> bool:
+    def is_interrupted(self, session: Session, *, is_stream_open: bool) -> bool:
         """Return whether a takeover or a reconnection stopped an answer, and not its client."""
-        is_recent = is_stream_open or sequence in self._holds or self.is_cache_unknown
-        return sequence.position > 0 and is_recent
+        if session.position == 0:
+            return False
+        has_reservation = any(g.capacity.has_reservation(session) for g in self._groups.values())
+        return is_stream_open or has_reservation or self._recovery.is_in_progress
 
-    def describe_outage(self, sequence: Sequence | None = None) -> str | None:
-        """Return why `sequence`, or else a new one, cannot run."""
-        if sequence in self.running:
-            return self.running[sequence].group.status.outage
-        return None if self.is_taking_over else self._groups.describe_outage()
+    def describe_outage(self, session: Session | None = None) -> str | None:
+        """Return why `session`, or else a new one, cannot run."""
+        if session in self.running:
+            return self.running[session].group.outage
+        return None if self._groups.is_taking_over else self._groups.describe_outage()
 
-    def erase_tag(self, tag: int) -> None:
-        self._groups.broadcast_command(EraseTags([tag]))
+    def estimate_cached_tokens(self, session: Session) -> int:
+        hashes = hash_prefixes(session, self._block_size)
+        indexes = (group.affinity for group in self._groups.values())
+        block_count = max(index.count_cached_blocks(session.tag, hashes) for index in indexes)
+        return block_count * self._block_size
 
-    def estimate_cached_tokens(self, sequence: Sequence) -> int:
-        hashes = hash_prefixes(sequence, self._block_size)
-        counts = (group.affinity.count_cached_blocks(hashes) for group in self._groups.values())
-        return max(counts) * self._block_size
+    # Sessions
 
-    def submit_sequence(self, sequence: Sequence, *, has_priority: bool) -> None:
-        entry = self._create_entry(sequence, has_priority=has_priority)
-        self._queue.add_entry(entry, at_front=sequence.position > 0 and not has_priority)
-        self.admit_sequences()
+    def submit_session(self, session: Session, *, has_priority: bool) -> None:
+        """Queue a session. A started answer precedes the new sessions of its own tenant."""
+        entry = self._create_entry(session, has_priority=has_priority)
+        self._queue.add_entry(entry, at_front=session.position > 0 and not has_priority)
+        self.admit_sessions()
 
-    def hold_capacity(self, sequence: Sequence) -> None:
-        """Call this before `withdraw_sequence`, so that a queued sequence cannot displace it."""
-        if (run := self.running.get(sequence)) and sequence.position:
-            block_count = sequence.count_max_blocks(self._block_size)
-            expires_at = self._clock.now + RECONNECTION_HOLD_S
-            self._holds[sequence] = Hold(run.group, block_count, expires_at)
-            run.group.hold_count += 1
-            run.group.unconfirmed_block_count += block_count
+    def withdraw_session(self, session: Session, *, keeps_capacity: bool = False) -> None:
+        """Stop or dequeue a session. With `keeps_capacity`, a started answer gets a reservation."""
+        self._queue.discard_session(session)
+        self._backfill.discard_head(session)
+        if (assignment := self.running.get(session)) is None:
+            return
+        group = assignment.group
+        if keeps_capacity and session.position:
+            block_count = session.count_max_blocks(self._block_size)
+            expires_at = self._clock.now + RESERVATION_DURATION_S
+            group.capacity.add_reservation(session, block_count, expires_at)
+        self._end_assignment(assignment)
+        group.affinity.add_prefixes(hash_prefixes(session, self._block_size))
+        if not session.find_token_finish_reason():  # Otherwise the group has stopped it itself.
+            command = StopSequence(assignment.assignment_id)
+            self._effects.append(SendGroupCommand(group.index, command))
 
-    def expire_holds(self) -> None:
-        for sequence, hold in list(self._holds.items()):
-            if hold.expires_at < self._clock.now:
-                self._release_hold(sequence)
-                self._backfill.release_blocks(sequence)
+    def erase_tags(self, tags: list[int]) -> None:
+        """Erase the KV of deleted or expired sessions. Any group may have cached it."""
+        self._effects.extend(SendGroupCommand(index, EraseTags(tags)) for index in self._groups)
 
-    def withdraw_sequence(self, sequence: Sequence) -> None:
-        if run := self.running.get(sequence):
-            self._end_run(run)
-            run.group.affinity.add_prefixes(hash_prefixes(sequence, self._block_size))
-            if not sequence.finish_reason:  # Otherwise the group has ended the run itself.
-                run.group.send_command(StopSequence(run.run_id))
-        self._queue.discard_sequence(sequence)
-        self._backfill.discard_head(sequence)
+    # Groups
 
-    def confirm_runs(self, group: GroupHandle, output: GroupOutput) -> None:
-        group.has_declined &= group.available_block_count == output.available_block_count
-        group.available_block_count = output.available_block_count
-        for run_id in output.cached_counts:
-            if run := self.runs_by_id.get(run_id):
-                self._release_reservation(run)
-                self._backfill.record_start(run.sequence)
-                run.has_priority = True
+    def confirm_assignments(self, group: GroupView, output: GroupOutput) -> None:
+        group.capacity.record_report(output.available_block_count)
+        for assignment_id in output.cached_counts:
+            assignment = self.assignments_by_id.get(assignment_id)
+            if assignment and not assignment.is_confirmed:
+                assignment.is_confirmed = True
+                self._unconfirmed_bytes -= assignment.request_size
+                group.capacity.confirm_session(assignment.session)
+                self._backfill.record_start(assignment.session)
 
-    def requeue_declined_runs(self, run_ids: list[int]) -> None:
-        for run_id in reversed(run_ids):
-            if run := self.runs_by_id.get(run_id):
-                run.group.has_declined = True
-                self._end_run(run)
-                entry = self._create_entry(run.sequence, has_priority=run.has_priority)
-                self._queue.add_entry(entry, at_front=True)
+    def requeue_declined_sessions(self, assignment_ids: list[int]) -> None:
+        for assignment_id in reversed(assignment_ids):
+            if assignment := self.assignments_by_id.get(assignment_id):
+                assignment.group.capacity.record_decline()
+                self._requeue_session(assignment)
 
-    def requeue_unlabelled_sequences(self) -> None:
-        self._queue.restore_entries()
+    def requeue_group_sessions(self, group: GroupView) -> None:
+        """Queue the sessions of a group whose scheduler is gone."""
+        for assignment in reversed(list(self.running.values())):
+            if assignment.group is group:
+                self._requeue_session(assignment)
 
-    def requeue_adopted_sequences(self, group: GroupHandle) -> None:
-        self._queue.restore_entries(lambda entry: entry.sequence.tag in group.adopted_lengths)
+    def restore_deferred_sessions(self, group: GroupView | None = None) -> None:
+        """Reconsider the sessions that wait for prefix recovery: all, or those `group` adopted."""
+        self._queue.restore_entries(
+            lambda entry: not group or group.affinity.count_adopted_blocks(entry.session.tag) > 0
+        )
 
-    def admit_sequences(self) -> None:
-        is_cache_unknown = self.is_cache_unknown
-        if not is_cache_unknown:
+    # Periodic work
+
+    def admit_sessions(self) -> None:
+        is_recovering = self._recovery.is_in_progress
+        if not is_recovering:
             self._queue.restore_entries()
         max_running_count = len(self.running) + MAX_STARTS_PER_CALL
-        while len(self.running) < max_running_count and self._has_bandwidth:
-            head = self._queue.get_head(self._tenant_loads)
+        while len(self.running) < max_running_count and self._can_send_request():
+            head = self._queue.get_head(self._running_counts)
             if head is None:
                 return
-            if is_cache_unknown and not self._is_mostly_cached(head.sequence, head.prefix_hashes):
+            if is_recovering and not self._is_mostly_cached(head):
                 self._queue.defer_entry(head)
-            elif group := self._choose_group(head.sequence, head.prefix_hashes, head.block_count):
-                self._start_run(head, group)
-            elif is_cache_unknown or not self._backfill_entry(head):
+            elif group := choose_group(self._groups, head, self._block_size):
+                self._assign_session(head, group)
+            elif is_recovering or not self._backfill_session(head):
                 return
 
-    def evacuate_groups(self) -> None:
-        """Move the sequences of groups with an outage to others, as capacity allows."""
-        deadline = self._clock.now - EVACUATION_DELAY_S
-        groups = {g for g in self._groups.values() if g.status.outage and g.serving_at < deadline}
-        for run in list(self.running.values()) if groups else ():
-            if run.group in groups:
-                entry = self._create_entry(run.sequence, has_priority=run.has_priority)
-                group = self._choose_group(run.sequence, entry.prefix_hashes, entry.block_count)
-                if group is None or not self._has_bandwidth:
-                    return
-                self.withdraw_sequence(run.sequence)
-                self._start_run(entry, group)
+    def migrate_sessions(self) -> None:
+        """Move the sessions of groups with an outage to others, as capacity allows."""
+        deadline = self._clock.now - MIGRATION_DELAY_S
+        sources = {g for g in self._groups.values() if g.outage and g.serving_at < deadline}
+        if not sources:
+            return
+        for session in [item.session for item in self.running.values() if item.group in sources]:
+            entry = self._create_entry(session, has_priority=True)
+            target = choose_group(self._groups, entry, self._block_size)
+            if target is None or not self._can_send_request():
+                return
+            self.withdraw_session(session)
+            self._assign_session(entry, target)
 
-    @property
-    def _has_bandwidth(self) -> bool:
+    def expire_reservations(self) -> None:
+        for group in self._groups.values():
+            for session in group.capacity.expire_reservations(self._clock.now):
+                self._backfill.release_blocks(session)
+
+    def _can_send_request(self) -> bool:
         return self._unconfirmed_bytes <= MAX_UNCONFIRMED_BYTES
 
-    def _create_entry(self, sequence: Sequence, *, has_priority: bool) -> QueueEntry:
-        hashes = hash_prefixes(sequence, self._block_size)
-        block_count = sequence.count_max_blocks(self._block_size)
-        return QueueEntry(sequence, hashes, block_count, has_priority)
+    def _create_entry(self, session: Session, *, has_priority: bool) -> QueueEntry:
+        hashes = hash_prefixes(session, self._block_size)
+        return QueueEntry(session, hashes, session.count_max_blocks(self._block_size), has_priority)
 
-    def _backfill_entry(self, head: QueueEntry) -> bool:
-        """Start one entry that fits although `head` does not. Return False if there is none."""
-        for entry in self._queue.list_smallest_entries(self._tenant_loads):
+    def _is_mostly_cached(self, entry: QueueEntry) -> bool:
+        tag, hashes = entry.session.tag, entry.prefix_hashes
+        required_count = max(len(hashes) - 1, 1)
+        return any(
+            group.affinity.count_adopted_blocks(tag)
+            or group.affinity.count_cached_blocks(tag, hashes) >= required_count
+            for group in self._groups.values()
+        )
+
+    def _backfill_session(self, head: QueueEntry) -> bool:
+        """Assign one session that fits although `head` does not. Return False if there is none."""
+        for entry in self._queue.list_smallest_entries(self._running_counts):
             groups = [
                 group
                 for group in self._groups.values()
                 if self._backfill.can_backfill(entry, head, group.index)
             ]
-            fields = entry.sequence, entry.prefix_hashes, entry.block_count
-            if group := self._find_cheapest_group(groups, *fields):
-                self._start_run(entry, group)
+            if group := find_cheapest_group(groups, entry, self._block_size):
+                self._assign_session(entry, group)
                 self._backfill.record_backfill(entry, head, group.index)
                 return True
         return False
 
-    def _is_mostly_cached(self, sequence: Sequence, hashes: list[int]) -> bool:
-        return bool(self._labeller.list_adopting_groups(sequence.tag)) or any(
-            group.affinity.count_cached_blocks(hashes) >= max(len(hashes) - 1, 1)
-            for group in self._groups.values()
-        )
+    def _assign_session(self, entry: QueueEntry, group: GroupView) -> None:
+        session = entry.session
+        self._queue.discard_session(session)
+        for other_group in self._groups.values():
+            other_group.capacity.discard_reservation(session)
+        group.capacity.assign_session(session, entry.block_count)
+        group.record_prefill(session.tag, entry.prefix_hashes, self._block_size)
+        self._recovery.discard_tag(session.tag)
 
-    def _start_run(self, entry: QueueEntry, group: GroupHandle) -> None:
-        sequence, hashes, block_count = entry.sequence, entry.prefix_hashes, entry.block_count
-        self._queue.discard_sequence(sequence)
-        self._release_hold(sequence)
-        size = sequence.tokens.itemsize * len(sequence.tokens) + len(sequence.request.metadata)
-        run = Run(next(self._run_ids), sequence, group, block_count, size, entry.has_priority)
+        assignment_id = next(self._assignment_ids)
+        size = session.tokens.itemsize * len(session.tokens) + len(session.request.metadata)
+        assignment = Assignment(assignment_id, session, group, size, entry.has_priority)
+        self.running[session] = assignment
+        self.assignments_by_id[assignment_id] = assignment
+        self._running_counts[session.tenant] += 1
         self._unconfirmed_bytes += size
-        self.running[sequence] = self.runs_by_id[run.run_id] = run
-        self._tenant_loads[sequence.tenant] += 1
-        group.run_count += 1
-        group.unconfirmed_block_count += block_count
-        missing_count = len(hashes) - group.count_cached_blocks(sequence.tag, hashes)
-        group.prefill_token_count += missing_count * self._block_size
-        group.affinity.add_prefixes(hashes)
-        self._labeller.discard_tag(sequence.tag)
-        token_ids = sequence.tokens[sequence.prompt_length :].tolist()
-        group.send_command(StartSequence(run.run_id, sequence.tag, sequence.request, token_ids))
 
-    def _choose_group(
-        self, sequence: Sequence, hashes: list[int], block_count: int
-    ) -> GroupHandle | None:
-        if (hold := self._holds.get(sequence)) and hold.group.is_serving:
-            return hold.group
-        # After a takeover, a session returns to its group: the loads are still incomplete.
-        for groups in (self._labeller.list_adopting_groups(sequence.tag), self._groups.values()):
-            if group := self._find_cheapest_group(groups, sequence, hashes, block_count):
-                return group
-        return None
+        token_ids = session.copy_token_ids(session.position)
+        command = StartSequence(assignment_id, session.tag, session.request, token_ids)
+        self._effects.append(SendGroupCommand(group.index, command))
 
-    def _find_cheapest_group(
-        self, groups: Iterable[GroupHandle], sequence: Sequence, hashes: list[int], block_count: int
-    ) -> GroupHandle | None:
-        costs: dict[GroupHandle, tuple[int, int, int]] = {}
-        for group in groups:
-            adopted_count = group.adopted_lengths.get(sequence.tag, 0)
-            is_open = group.is_serving and (group.is_active or adopted_count)
-            if not is_open or group.run_count + group.hold_count >= self._settings.max_running:
-                continue
-            cached_count = group.count_cached_blocks(sequence.tag, hashes)
-            # Only the group knows whether running sequences have reserved the cached blocks.
-            required_count = block_count - (0 if group.has_declined else cached_count)
-            if required_count <= group.available_block_count - group.unconfirmed_block_count:
-                missing_count = len(hashes) - cached_count
-                cost = group.run_count * LOAD_COST_TOKENS + missing_count * self._block_size
-                if missing_count > SHORT_PROMPT_BLOCKS:
-                    cost += group.prefill_token_count
-                # Recomputation would stall an answer that has begun, so it outweighs any load.
-                costs[group] = -adopted_count, missing_count if sequence.position else 0, cost
-        return min(costs, key=costs.__getitem__, default=None)
+    def _requeue_session(self, assignment: Assignment) -> None:
+        self._end_assignment(assignment)
+        has_priority = assignment.has_priority or assignment.is_confirmed
+        entry = self._create_entry(assignment.session, has_priority=has_priority)
+        self._queue.add_entry(entry, at_front=True)
 
-    def _end_run(self, run: Run) -> None:
-        del self.running[run.sequence], self.runs_by_id[run.run_id]
-        self._tenant_loads[run.sequence.tenant] -= 1
-        run.group.run_count -= 1
-        if run.sequence not in self._holds:
-            self._backfill.release_blocks(run.sequence)
-        self._release_reservation(run)
-
-    def _release_hold(self, sequence: Sequence) -> None:
-        if hold := self._holds.pop(sequence, None):
-            hold.group.hold_count -= 1
-            hold.group.unconfirmed_block_count -= hold.block_count
-
-    def _release_reservation(self, run: Run) -> None:
-        run.group.unconfirmed_block_count -= run.unconfirmed_block_count
-        self._unconfirmed_bytes -= run.unconfirmed_bytes
-        run.unconfirmed_block_count = run.unconfirmed_bytes = 0
+    def _end_assignment(self, assignment: Assignment) -> None:
+        session, capacity = assignment.session, assignment.group.capacity
+        del self.running[session]
+        del self.assignments_by_id[assignment.assignment_id]
+        self._running_counts[session.tenant] -= 1
+        if not assignment.is_confirmed:
+            self._unconfirmed_bytes -= assignment.request_size
+        capacity.release_session(session)
+        if not capacity.has_reservation(session):
+            self._backfill.release_blocks(session)

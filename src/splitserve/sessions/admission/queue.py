@@ -1,29 +1,29 @@
-"""The sequences that wait for admission, and the order in which they get it."""
+"""The sessions that wait for admission, and the order in which they get it."""
 
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from operator import attrgetter
 
-from splitserve.scheduler.sequence import Sequence
+from splitserve.sessions.session import Session
 
 
 @dataclass(slots=True, eq=False)
 class QueueEntry:
-    sequence: Sequence
+    session: Session
     prefix_hashes: list[int]
     block_count: int  # At its maximum length.
     has_priority: bool  # It was generating until a fault interrupted it.
 
 
 class AdmissionQueue:
-    """Entries with priority go first, then those of the tenant that runs the fewest sequences.
+    """Entries with priority go first, then those of the tenant that runs the fewest sessions.
 
     A deferred entry counts as queued, but is skipped until it is restored.
     """
 
     def __init__(self) -> None:
-        self._entries: dict[Sequence, QueueEntry] = {}
+        self._entries: dict[Session, QueueEntry] = {}
         self._tenant_counts: Counter[str] = Counter()  # Of the entries without priority.
         # By tenant, and under None the entries with priority. No queue is empty.
         self._queues: dict[str | None, OrderedDict[QueueEntry, None]] = {}
@@ -36,17 +36,17 @@ class AdmissionQueue:
         return self._tenant_counts[tenant]
 
     def add_entry(self, entry: QueueEntry, *, at_front: bool) -> None:
-        self._entries[entry.sequence] = entry
+        self._entries[entry.session] = entry
         if not entry.has_priority:
-            self._tenant_counts[entry.sequence.tenant] += 1
+            self._tenant_counts[entry.session.tenant] += 1
         self._link_entry(entry, at_front=at_front)
 
-    def discard_sequence(self, sequence: Sequence) -> None:
-        entry = self._entries.pop(sequence, None)
+    def discard_session(self, session: Session) -> None:
+        entry = self._entries.pop(session, None)
         if entry is None:
             return
         if not entry.has_priority:
-            self._tenant_counts[sequence.tenant] -= 1
+            self._tenant_counts[session.tenant] -= 1
         if entry in self._deferred:
             del self._deferred[entry]
         else:
@@ -63,7 +63,7 @@ class AdmissionQueue:
             self._link_entry(entry, at_front=True)
 
     def get_head(self, running_counts: Mapping[str, int]) -> QueueEntry | None:
-        """Return the next entry, given each tenant's number of running sequences."""
+        """Return the next entry, given each tenant's number of running sessions."""
         heads = (next(iter(queue)) for queue in self._queues.values())
         return min(heads, key=lambda entry: _rank_entry(entry, running_counts), default=None)
 
@@ -86,8 +86,8 @@ class AdmissionQueue:
 
 
 def _get_queue_key(entry: QueueEntry) -> str | None:
-    return None if entry.has_priority else entry.sequence.tenant
+    return None if entry.has_priority else entry.session.tenant
 
 
 def _rank_entry(entry: QueueEntry, running_counts: Mapping[str, int]) -> tuple[bool, int]:
-    return not entry.has_priority, running_counts.get(entry.sequence.tenant, 0)
+    return not entry.has_priority, running_counts.get(entry.session.tenant, 0)

@@ -4,7 +4,6 @@ from collections import deque
 from collections.abc import Callable
 
 from splitserve.clock import Clock
-from splitserve.coordinator.interface import Effects
 from splitserve.tokenlog.entries import LogEntry
 
 STALL_TIMEOUT_S = 2.0  # Longer than the election of an etcd leader.
@@ -13,9 +12,10 @@ LOG_OUTAGE = "the token log has no quorum"
 
 
 class CommitQueue:
-    def __init__(self, clock: Clock, effects: Effects) -> None:
+    """Orders one term's entries and the actions that depend on them. It does no I/O."""
+
+    def __init__(self, clock: Clock) -> None:
         self._clock = clock
-        self._effects = effects
         self._unsent_entries: list[LogEntry] = []
         self._actions: deque[tuple[int, Callable[[], None]]] = deque()
         self._appended_count = 0
@@ -48,10 +48,12 @@ class CommitQueue:
         self._committed_count = entry_count
         self._committed_at = self._clock.now
 
-    def flush_queue(self) -> None:
-        """Run the actions that are due, and hand new entries to the log."""
+    def run_due_actions(self) -> None:
         while self._actions and self._actions[0][0] <= self._committed_count:
-            self._actions.popleft()[1]()
-        if self._unsent_entries:
-            self._effects.append_entries(self._unsent_entries)
-            self._unsent_entries = []
+            _, action = self._actions.popleft()
+            action()
+
+    def take_entries(self) -> list[LogEntry]:
+        """Return the entries since the last call, for the caller to append to the log."""
+        entries, self._unsent_entries = self._unsent_entries, []
+        return entries

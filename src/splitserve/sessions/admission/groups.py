@@ -1,0 +1,87 @@
+"""The replica groups as admission sees them. The view lags behind their scheduler processes."""
+
+from collections.abc import Mapping, Sequence
+
+from splitserve.clock import TAKEOVER_GRACE_S, Clock
+from splitserve.placement.topology import GroupMode
+from splitserve.protocol.scheduler import GroupStatus
+from splitserve.sessions.admission.affinity import AffinityIndex
+from splitserve.sessions.admission.capacity import GroupCapacity
+
+OUTAGE_GRACE_S = 2.0  # As long as the failure detector waits for a silent worker.
+
+
+class GroupView:
+    """One group's availability and load, with its capacity and its cached prefixes."""
+
+    def __init__(
+        self, index: int, modes: Sequence[GroupMode], block_count: int, max_running: int
+    ) -> None:
+        self.index = index
+        self.capacity = GroupCapacity(block_count, max_running)
+        self.affinity = AffinityIndex(block_count)
+        self.outage = GroupStatus().outage
+        self.serving_at = 0.0  # When it last reported no outage.
+        self.is_adopted = False
+        self.prefill_token_count = 0  # As reported, plus an estimate for the later assignments.
+        self._modes = modes
+
+    @property
+    def is_active(self) -> bool:
+        return self._modes[self.index] == "active"
+
+    @property
+    def is_serving(self) -> bool:
+        return self.is_adopted and not self.outage and self._modes[self.index] != "removed"
+
+    def record_status(self, status: GroupStatus, now: float) -> None:
+        self.outage = status.outage
+        self.prefill_token_count = status.prefill_token_count
+        if not status.outage:
+            self.serving_at = now
+
+    def record_adoption(self, block_counts: Mapping[int, int]) -> None:
+        self.is_adopted = True
+        self.outage = None  # Adoption needs a route, which the next status will show.
+        self.affinity.add_adopted_blocks(block_counts)
+
+    def record_prefill(self, tag: int, hashes: list[int], block_size: int) -> None:
+        """Record that the group is going to compute the prefixes in `hashes` that it lacks."""
+        missing_count = len(hashes) - self.affinity.count_cached_blocks(tag, hashes)
+        self.prefill_token_count += missing_count * block_size
+        self.affinity.add_prefixes(hashes)
+
+
+class GroupViews(dict[int, GroupView]):
+    """The groups that have a scheduler, by index."""
+
+    def __init__(
+        self, modes: Sequence[GroupMode], block_count: int, max_running: int, clock: Clock
+    ) -> None:
+        """`modes` is a live, read-only view of the membership's group modes, by index."""
+        self._modes = modes
+        self._block_count = block_count
+        self._max_running = max_running
+        self._clock = clock
+
+    @property
+    def is_taking_over(self) -> bool:
+        is_early = self._clock.now < TAKEOVER_GRACE_S
+        return is_early and not all(group.is_adopted for group in self.values())
+
+    @property
+    def is_outage_new(self) -> bool:
+        """Whether a reconnection or a standby's takeover may still end the outage in time."""
+        serving_at = max(group.serving_at for group in self.values() if group.is_active)
+        return serving_at > 0 and self._clock.now < serving_at + OUTAGE_GRACE_S
+
+    def add_group(self, index: int) -> None:
+        self[index] = GroupView(index, self._modes, self._block_count, self._max_running)
+
+    def describe_outage(self) -> str | None:
+        """Return why no group can take a new session."""
+        outages = [group.outage for group in self.values() if group.is_active]
+        return outages[0] if all(outages) else None
+
+    def list_adopting_groups(self, tag: int) -> list[GroupView]:
+        return [group for group in self.values() if group.affinity.count_adopted_blocks(tag)]

@@ -1,0 +1,130 @@
+"""The session layer's interface: calls go in, and `take_effects` returns what they caused."""
+
+from collections.abc import Mapping, Sequence
+
+from splitserve.clock import Clock, IntervalTimer
+from splitserve.placement.planner import Placement
+from splitserve.placement.topology import GroupMode
+from splitserve.protocol.scheduler import BlocksAdopted, GroupOutput, GroupStatus
+from splitserve.protocol.session import SessionCommand, Unsubscribe
+from splitserve.protocol.validation import ModelLimits
+from splitserve.sessions.admission.controller import AdmissionController
+from splitserve.sessions.admission.groups import GroupViews
+from splitserve.sessions.admission.prefix_recovery import PAGE_SIZE, PrefixRecovery
+from splitserve.sessions.channels import Channel, ChannelTable
+from splitserve.sessions.effects import SessionEffect
+from splitserve.sessions.table import ReserveLogSpace, SessionTable
+from splitserve.settings import Settings
+from splitserve.tokenlog.commit_queue import CommitQueue
+from splitserve.tokenlog.entries import StoredSession
+
+REBALANCE_INTERVAL_S = 0.1
+SWEEP_INTERVAL_S = 0.25
+
+
+class SessionManager:
+    """Routes each event to the parts that it concerns. Log entries go to `commits`."""
+
+    def __init__(
+        self,
+        term: int,
+        placement: Placement,
+        group_modes: Sequence[GroupMode],
+        vocab_size: int,
+        settings: Settings,
+        commits: CommitQueue,
+        reserve_log_space: ReserveLogSpace,
+        clock: Clock,
+    ) -> None:
+        effects: list[SessionEffect] = []
+        limits = ModelLimits(vocab_size, placement.topology.context_length)
+        self._clock = clock
+        self._effects = effects
+        self._rebalance_timer = IntervalTimer(clock, REBALANCE_INTERVAL_S)
+        self._sweep_timer = IntervalTimer(clock, SWEEP_INTERVAL_S)
+        self._channels = ChannelTable(effects)
+        self.groups = GroupViews(group_modes, placement.block_count, settings.max_running, clock)
+        self._recovery = PrefixRecovery(self.groups, placement.block_size, clock, effects)
+        self.admission = AdmissionController(
+            self.groups, self._recovery, placement, settings, clock, effects
+        )
+        self.table = SessionTable(
+            term,
+            limits,
+            self._channels,
+            self.groups,
+            self.admission,
+            commits,
+            reserve_log_space,
+            clock,
+            effects,
+        )
+
+    def take_effects(self) -> list[SessionEffect]:
+        """Return the effects of the calls since the last one, in the order of their execution."""
+        effects: list[SessionEffect] = [*self._effects, *self._channels.take_updates()]
+        self._effects.clear()
+        return effects
+
+    def handle_tick(self) -> None:
+        if self._rebalance_timer.restart_if_due():
+            self.admission.migrate_sessions()
+            self.admission.expire_reservations()
+        if self._sweep_timer.restart_if_due():
+            self.table.sweep_sessions()
+        self.admission.admit_sessions()
+        # After a takeover, the log's reads go first to the sessions that clients are waiting for.
+        if self.table.loading_count < PAGE_SIZE:
+            self._recovery.request_page()
+
+    # Gateways
+
+    def handle_command(self, gateway_id: int, command: SessionCommand | Unsubscribe) -> None:
+        channel = Channel(gateway_id, command.channel)
+        if isinstance(command, Unsubscribe):
+            self.table.close_channel(channel)
+        else:
+            self.table.handle_command(channel, command)
+
+    def remove_gateway(self, gateway_id: int) -> None:
+        self._channels.close_gateway(gateway_id)
+
+    # Groups
+
+    def add_group(self, index: int) -> None:
+        self.groups.add_group(index)
+
+    def remove_group(self, index: int) -> None:
+        """Forget a group's scheduler, and queue its sessions. `add_group` may follow."""
+        self.admission.requeue_group_sessions(self.groups.pop(index))
+
+    def handle_group_message(
+        self, index: int, message: GroupOutput | GroupStatus | BlocksAdopted
+    ) -> None:
+        group = self.groups[index]
+        match message:
+            case GroupOutput():
+                self.admission.confirm_assignments(group, message)
+                self.table.handle_output(message)
+                self.admission.requeue_declined_sessions(message.declined_run_ids)
+            case GroupStatus():
+                group.record_status(message, self._clock.now)
+            case BlocksAdopted(chain_lengths):
+                group.record_adoption(chain_lengths)
+                self._recovery.add_tags(chain_lengths)
+                self.admission.restore_deferred_sessions(group)
+
+    # The token log
+
+    def handle_loaded_sessions(
+        self, session_ids: Sequence[str], sessions: Mapping[str, StoredSession]
+    ) -> None:
+        for session_id in session_ids:
+            self.table.handle_load(session_id, sessions.get(session_id))
+
+    def handle_loaded_tags(self, tags: Sequence[int], sessions: Sequence[StoredSession]) -> None:
+        self._recovery.apply_page(tags, sessions)
+        self.admission.restore_deferred_sessions()
+
+    def handle_expired_tags(self, tags: Sequence[int]) -> None:
+        self.admission.erase_tags(list(tags))

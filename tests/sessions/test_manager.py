@@ -1,0 +1,163 @@
+import pytest
+from msgspec.structs import replace
+
+from splitserve.protocol.scheduler import (
+    EraseTags,
+    GroupOutput,
+    GroupStatus,
+    LabelBlocks,
+    StopSequence,
+)
+from splitserve.protocol.session import (
+    Accepted,
+    DeleteSession,
+    FinishSession,
+    GetSession,
+    Refused,
+    SessionSnapshot,
+    SessionUpdate,
+)
+from splitserve.sessions.admission.controller import MIGRATION_DELAY_S
+from splitserve.sessions.table import DETACH_TIMEOUT_S
+from splitserve.tokenlog.entries import SessionFinished, StoredSession, TokensAppended
+from tests.sessions.harness import ManagerHarness, create_request
+
+
+def start_answer(harness):
+    """Run session 0 up to its first committed token. Return its group and its `StartSequence`."""
+    harness.open_session(0)
+    [(index, start)] = harness.list_starts()
+    harness.generate_token(index, start, position=1, token_id=7)
+    harness.commit_entries()
+    return index, start
+
+
+def test_gateway_receives_nothing_before_its_commit():
+    harness = ManagerHarness()
+    harness.open_session(0)
+    harness.generate_token(*harness.list_starts()[0], position=1, token_id=7)
+    assert harness.replies == []
+    harness.commit_entries()
+    snapshot, update = harness.replies
+    assert snapshot.token_ids == []
+    assert update == SessionUpdate(0, 1, [7], None, None)
+
+
+def test_new_sessions_spread_over_the_groups():
+    harness = ManagerHarness(group_count=2)
+    for channel in range(4):
+        harness.open_session(channel)
+    assert [index for index, _ in harness.list_starts()] == [0, 1, 0, 1]
+
+
+def test_declined_session_is_logged_and_waits_for_free_blocks():
+    harness = ManagerHarness()
+    harness.open_session(0)
+    [(_, start)] = harness.list_starts()
+    harness.send_group_message(0, GroupOutput(0, declined_run_ids=[start.run_id]))
+    harness.advance_time(1)
+    assert isinstance(harness.replies[0], SessionSnapshot)
+    assert len(harness.list_starts()) == 1
+    harness.send_group_message(0, GroupOutput(1))
+    harness.advance_time(0.01)
+    assert len(harness.list_starts()) == 2
+
+
+def test_migrated_session_ignores_the_output_of_its_old_group():
+    harness = ManagerHarness(group_count=2)
+    index, start = start_answer(harness)
+    harness.send_group_message(index, GroupStatus(outage="shard 0 has no live copy"))
+    harness.advance_time(MIGRATION_DELAY_S + 0.1)
+    new_index, new_start = harness.list_starts()[-1]
+    assert (new_index, new_start.token_ids) == (1 - index, [7])
+    assert (index, StopSequence(start.run_id)) in harness.commands
+    harness.generate_token(index, start, position=2, token_id=8)
+    harness.generate_token(new_index, new_start, position=2, token_id=9)
+    entries = [entry for entry in harness.entries if isinstance(entry, TokensAppended)]
+    assert [token_id for entry in entries for token_id in entry.token_ids] == [7, 9]
+
+
+def test_answer_continues_first_after_the_restart_of_its_groups_scheduler():
+    harness = ManagerHarness(max_running=1)
+    _, start = start_answer(harness)
+    harness.open_session(1, tenant="other")
+    harness.manager.remove_group(0)
+    harness.start_group(0, {start.tag: 1})
+    harness.advance_time(0.01)
+    [_, (_, restart)] = harness.list_starts()
+    assert (restart.tag, restart.token_ids) == (start.tag, [7])
+
+
+def test_session_is_stopped_and_unloaded_after_its_gateway_disconnects():
+    harness = ManagerHarness()
+    _, start = start_answer(harness)
+    harness.manager.remove_gateway(0)
+    harness.advance_time(DETACH_TIMEOUT_S / 2)
+    assert harness.manager.admission.running
+    harness.advance_time(DETACH_TIMEOUT_S)
+    assert harness.commands[-1] == (0, StopSequence(start.run_id))
+    assert not harness.manager.table.is_loaded(start.tag)
+
+
+def test_deletion_that_follows_an_uncommitted_finish_frees_the_session_id():
+    harness = ManagerHarness()
+    _, start = start_answer(harness)
+    harness.send_command(FinishSession(1, "0", "tenant", "cancelled"))
+    harness.send_command(DeleteSession(2, "0", "tenant"))
+    harness.send_command(GetSession(3, "0", "tenant", subscribe=False))
+    harness.commit_entries()
+    assert Accepted(2) in harness.replies
+    assert Refused(3, "session_not_found", "session 0 does not exist") in harness.replies
+    assert harness.commands[-1] == (0, EraseTags([start.tag]))
+
+
+def test_loaded_session_with_a_final_token_gets_its_missing_finish_entry():
+    harness = ManagerHarness()
+    harness.stored_sessions["session"] = StoredSession(5, create_request(), 0, [7, 0], None)
+    harness.send_command(GetSession(0, "session", "tenant", subscribe=True))
+    assert harness.entries == [SessionFinished(5, "stop")]
+    assert harness.list_starts() == []
+
+
+def test_prefix_recovery_skips_an_unreadable_session_and_erases_an_absent_one():
+    harness, request = ManagerHarness(), create_request()
+    harness.start_group(0, {1: 1, 2: 1, 3: 1})
+    harness.advance_time(0.01)
+    assert harness.requested_tags == [3, 2, 1]
+    unreadable = StoredSession(3, replace(request, prompt=b"odd"), 0, [], None)
+    sessions = [unreadable, StoredSession(2, request, 0, [7], None)]
+    harness.manager.handle_loaded_tags(harness.requested_tags, sessions)
+    harness.execute_effects()
+    assert harness.commands == [(0, EraseTags([1])), (0, LabelBlocks(2, request, [7]))]
+
+
+def test_unreadable_stored_session_fails_only_its_own_requests():
+    harness = ManagerHarness()
+    request = replace(create_request("1"), prompt=b"odd")
+    harness.stored_sessions["1"] = StoredSession(5, request, 0, [], None)
+    harness.open_session(1)
+    assert [reply.code for reply in harness.replies] == ["internal_error"]
+    assert harness.entries == []
+    start_answer(harness)
+    assert harness.replies[-1].token_ids == [7]
+
+
+@pytest.mark.parametrize("function", ["table.find_request_error", "table.SessionSnapshot"])
+def test_exception_while_serving_a_request_refuses_only_that_request(monkeypatch, function):
+    def raise_error(*arguments):
+        raise OverflowError("injected failure")
+
+    def open_and_confirm_session(channel):
+        harness.open_session(channel)
+        cached_counts = {start.run_id: 0 for _, start in harness.list_starts()}
+        harness.send_group_message(0, GroupOutput(10, cached_counts))
+        harness.commit_entries()
+
+    harness = ManagerHarness()
+    with monkeypatch.context() as patch:
+        patch.setattr(f"splitserve.sessions.{function}", raise_error)
+        open_and_confirm_session(0)
+    open_and_confirm_session(1)
+    refusal, snapshot = harness.replies
+    assert (refusal.channel, refusal.code) == (0, "internal_error")
+    assert snapshot.request.session_id == "1"
