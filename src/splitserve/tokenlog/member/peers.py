@@ -83,7 +83,7 @@ async def serve_state(config: MemberConfig, state: Stopped) -> AsyncIterator[Non
     runner = web.ServerRunner(web.Server(handle_request, access_log=None), shutdown_timeout=0.1)
     await runner.setup()
     try:
-        context = config.credentials.create_server_context() if config.credentials else None
+        context = config.credentials.create_server_context("log") if config.credentials else None
         await web.TCPSite(runner, config.host, config.peer_port, ssl_context=context).start()
         yield
     finally:

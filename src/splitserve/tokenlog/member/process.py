@@ -16,6 +16,7 @@ from tempfile import TemporaryDirectory
 
 from splitserve.errors import UserError
 from splitserve.rpc.address import create_listen_error, format_address
+from splitserve.rpc.tls import Credentials
 from splitserve.tokenlog.install import EtcdVersion
 from splitserve.tokenlog.member.browser_filter import serve_filtered_port
 from splitserve.tokenlog.member.config import MemberConfig
@@ -125,9 +126,19 @@ def _build_member_flags(config: MemberConfig) -> Flags:
         for prefix in ("", "peer-"):
             flags[f"{prefix}cert-file"] = config.credentials.certificate_file
             flags[f"{prefix}key-file"] = config.credentials.key_file
-            flags[f"{prefix}trusted-ca-file"] = config.credentials.ca_file
             flags[f"{prefix}client-cert-auth"] = "true"
+        flags["trusted-ca-file"] = config.credentials.client_ca_file
+        flags["peer-trusted-ca-file"] = _write_peer_ca_file(config.directory, config.credentials)
     return flags
+
+
+def _write_peer_ca_file(directory: Path, credentials: Credentials) -> Path:
+    """Return a file with only the log's CA. With `ca.pem`, a coordinator could act as a member."""
+    path = directory.absolute() / "peer-ca.pem"
+    certificate = credentials.read_ca_certificate("log").encode()
+    if not path.exists() or path.read_bytes() != certificate:  # A restart needs no free space.
+        path.write_bytes(certificate)
+    return path
 
 
 def _resolve_host(host: str) -> tuple[socket.AddressFamily, str]:
