@@ -27,7 +27,9 @@ EMPTY_STORE = StoreUsage(0, QUOTA_BYTES)
 @pytest.fixture
 async def small_cluster(tmp_path, monkeypatch):
     wrapper = tmp_path / "etcd"
-    wrapper.write_text(f'#!/bin/sh\nexec {find_etcd()} "$@" --quota-backend-bytes={QUOTA_BYTES}\n')
+    # Automatic compaction would hide a failure of the monitor's own.
+    flags = f"--quota-backend-bytes={QUOTA_BYTES} --auto-compaction-retention=0"
+    wrapper.write_text(f'#!/bin/sh\nexec {find_etcd()} "$@" {flags}\n')
     wrapper.chmod(0o755)
     monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
     monkeypatch.setattr(etcd_space, "MIN_RECOVERY_INTERVAL_S", 0.5)
@@ -99,6 +101,7 @@ async def test_deletion_expiry_and_election_survive_an_exhausted_quota(small_clu
                 await coordinator.commit_entries()
                 (session,) = await coordinator.log.load_tagged_sessions([1, 2])
                 assert (session.tag, session.token_ids) == (2, [7])
+                assert max(item.db_size for item in await client.get_statuses()) < QUOTA_BYTES / 2
         await exhaust_quota(client)
         async with (
             run_monitor(small_cluster, client),

@@ -93,18 +93,18 @@ class EtcdSpaceMonitor:
 
     async def _reclaim_space(self, client: EtcdClient) -> None:
         """The quota limits the size of the file, which only defragmentation reduces."""
-        response = await _list_alarms(client)
-        if not response.alarms:  # Another coordinator was first.
+        if not await _list_alarms(client):  # Another coordinator was first.
             return
+        revision = max((item.header.revision for item in await client.get_statuses()), default=0)
         with contextlib.suppress(EtcdError):  # The revision may be compacted already.
-            request: Request = {"revision": response.header.revision, "physical": True}
+            request: Request = {"revision": revision, "physical": True}
             await _run_maintenance(client, "kv/compaction", request)
         for url in self._urls:
             try:
                 await self._defragment_member(url)
             except EtcdError as error:  # The other members may be a quorum.
                 logger.warning("defragmentation failed: %s", error)
-        for alarm in (await _list_alarms(client)).alarms:  # Each member raises its own.
+        for alarm in await _list_alarms(client):  # Each member raises its own.
             request = alarm | {"action": "DEACTIVATE"}
             await client.send_request("maintenance/alarm", request, Response)
         logger.info("cleared etcd's NOSPACE alarm")
@@ -116,9 +116,9 @@ class EtcdSpaceMonitor:
                     await _run_maintenance(member, "maintenance/defragment", {})
 
 
-async def _list_alarms(client: EtcdClient) -> _AlarmResponse:
+async def _list_alarms(client: EtcdClient) -> list[Request]:
     request = {"action": "GET", "alarm": "NOSPACE"}
-    return await client.send_request("maintenance/alarm", request, _AlarmResponse)
+    return (await client.send_request("maintenance/alarm", request, _AlarmResponse)).alarms
 
 
 async def _run_maintenance(client: EtcdClient, path: str, request: Request) -> None:
