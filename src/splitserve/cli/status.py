@@ -107,6 +107,8 @@ def _build_summary(status: dict[str, Any], recovery: str | None) -> Table:
     table.add_row("Model", status["model"])
     table.add_row("Coordinator", status["coordinator"] or "none")
     table.add_row("Log leader", status["log_leader"] or "none")
+    if clock_skew := status.get("clock_skew"):
+        table.add_row("Clock skew", clock_skew)
     table.add_row("Epoch", str(status["epoch"]))
     table.add_row("Evictions", str(status["eviction_count"]))
     return table

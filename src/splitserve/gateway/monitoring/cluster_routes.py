@@ -11,6 +11,7 @@ from splitserve.errors import UserError
 from splitserve.gateway.errors import ApiError, JsonResponse
 from splitserve.gateway.limits.request_scope import get_request_scope
 from splitserve.gateway.limits.work_queue import get_work_queue
+from splitserve.gateway.monitoring.clock_skew import describe_skew
 from splitserve.gateway.monitoring.metrics import Metrics
 from splitserve.gateway.openai import requests
 from splitserve.gateway.sessions.coordinators import Command, CoordinatorPool
@@ -53,6 +54,7 @@ class ClusterRoutes:
             "model": self._tokenizer.name,
             "coordinator": None,
             "log_leader": self._pool.get_log_leader(),
+            "clock_skew": describe_skew(self._pool.get_clock_offsets()),
             "epoch": 0,
             "eviction_count": 0,
             "groups": [],

@@ -32,6 +32,9 @@ _CLUSTER_DESCRIPTIONS = {
     "num_requests_running": "Sessions that are generating.",
     "num_requests_waiting": "Sessions that wait for admission.",
     "kv_cache_usage_perc": "KV blocks in use, from 0 to 1.",
+    "log_used_bytes": "Bytes in use in the token log's store, by all clusters.",
+    "log_quota_bytes": "The size limit of the token log's store.",
+    "log_space_utilization": "Used and reserved log space. At 1, no session can open.",
     "prefix_cache_queries": "Tokens looked up in the prefix cache.",
     "prefix_cache_hits": "Tokens found in the prefix cache.",
     "steps": "Steps sent to a pipeline.",
@@ -113,6 +116,10 @@ class Metrics(Collector):
         for state in get_args(ClusterState):
             states.add_metric([state], state == (status.state if status else "unavailable"))
         yield states
+        offsets = _create_gauge("clock_offset_seconds", "Its clock minus the gateway's.", "node")
+        for name, offset_s in self._pool.get_clock_offsets().items():
+            offsets.add_metric([name], offset_s)
+        yield offsets
         if status is None:
             return
         yield from _collect_redundancy(status)

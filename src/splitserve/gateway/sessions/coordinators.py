@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from splitserve.gateway.errors import ApiError
+from splitserve.gateway.monitoring.clock_skew import ClockOffset
 from splitserve.gateway.sessions.reply_window import ReplyWindow, estimate_snapshot_size
 from splitserve.protocol.announcements import expand_announcement
 from splitserve.protocol.session import (
@@ -65,6 +66,7 @@ class Exchange(ABC):
 @dataclass
 class _Peer:
     announcement: Announcement
+    clock_offset: ClockOffset
     silence_s: float = 0.0
 
 
@@ -109,6 +111,11 @@ class CoordinatorPool:
     def get_log_leader(self) -> str | None:
         peers = sorted(self._peers.items(), key=lambda item: item[0] is not self._active)
         return next(filter(None, (peer.announcement.log_leader for _, peer in peers)), None)
+
+    def get_clock_offsets(self) -> dict[str, float]:
+        """Return the seconds by which each coordinator's wall clock is ahead of this node's."""
+        peers = self._peers.values()
+        return {peer.announcement.name: peer.clock_offset.estimate_seconds() for peer in peers}
 
     def get_outage(self) -> ApiError | None:
         """Return why no coordinator is active, or None if one is."""
@@ -172,7 +179,11 @@ class CoordinatorPool:
         message = envelope.message
         if isinstance(message, Announcement):
             message = expand_announcement(message, self._announcements.get(connection))
-            self._announcements[connection], self._peers[connection] = message, _Peer(message)
+            peer = self._peers.get(connection)
+            clock_offset = peer.clock_offset if peer else ClockOffset()
+            clock_offset.add_sample(message.unix_time, time.time())
+            self._announcements[connection] = message
+            self._peers[connection] = _Peer(message, clock_offset)
             self._select_active()
         elif connection is self._active:
             self._peers[connection].silence_s = 0.0
