@@ -72,6 +72,21 @@ groups:
         annotations:
           summary: Commits take {{ $value | humanizeDuration }}. Check the log nodes' disks.
 
+      - alert: SplitserveLogSpaceLow
+        # A single API key is refused from 0.75, and every key at 1.
+        expr: max by (job) (splitserve:log_space_utilization) > 0.6
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The token log is {{ $value | humanizePercentage }} full. Lower --retention.
+
+      - alert: SplitserveClockSkew
+        expr: abs(splitserve:clock_offset_seconds) > 5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The clocks of {{ $labels.node }} and {{ $labels.instance }} differ. Check NTP.
+
       - alert: SplitserveSessionsWaiting
         expr: max by (job) (splitserve:num_requests_waiting) > 0
         for: 10m

@@ -130,7 +130,7 @@ async def test_metrics_describe_redundancy_and_cover_the_alert_rules(harness):
     fail_worker(status, 0)
     status.workers[0].lag_tokens = 40
     status.counters |= {"log_commits": 4, "log_commit_us": 10_000, "disputed_tokens": 0}
-    status.gauges["num_requests_waiting"] = 0
+    status.gauges |= {"num_requests_waiting": 0, "log_space_utilization": 0}
     await harness.wait_for_status(lambda status: status["reason"] == "worker-0 is down")
     text = await (await harness.send_request("GET", "/metrics")).text()
     assert set(text.splitlines()) >= {
@@ -144,6 +144,15 @@ async def test_metrics_describe_redundancy_and_cover_the_alert_rules(harness):
     }
     rule_names = set(re.findall(r"splitserve:(\w+)", ALERT_RULES_FILE.read_text()))
     assert rule_names <= (await fetch_metrics(harness)).keys()
+
+
+async def test_status_reports_clock_skew_until_it_is_corrected(harness):
+    harness.active.clock_offset_s = -7200
+    expected = f"the clock of {harness.active.name} is 7,200 s behind this gateway's"
+    await harness.wait_for_status(lambda status: status["clock_skew"] == expected)
+    assert "Clock skew" in await run_command("status", "--url", harness.url)
+    harness.active.clock_offset_s = 0
+    await harness.wait_for_status(lambda status: status["clock_skew"] is None)
 
 
 async def test_watch_prints_each_event_once_and_outlives_its_gateway(harness):
