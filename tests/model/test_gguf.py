@@ -227,8 +227,8 @@ def test_missing_or_unexpected_tensor_is_named(write_model, name, values, messag
 
 
 def test_unsupported_tensor_type_is_named(write_model):
-    with pytest.raises(UserError, match=r"tensor output\.weight has unsupported type Q5_1"):
-        load_model(write_model(types=["Q8_0", "Q5_1"]))
+    with pytest.raises(UserError, match=r"tensor output\.weight has unsupported type TQ2_0"):
+        load_model(write_model(types=["Q8_0", "TQ2_0"]))
 
 
 @pytest.mark.parametrize("size", [0, 6, 100, 5000, 100_000, -1])

@@ -22,7 +22,7 @@ def upload_blocks(device, weight_type, row_count, column_count, fill_byte=None):
     if fill_byte is not None:
         stored[:] = fill_byte
     blocks = stored.view(block.source)
-    for field in sorted({"scale", "minimum"} & set(block.source.names)):
+    for field in sorted({"scale", "minimum", "offset"} & set(block.source.names)):
         blocks[field] = generator.normal(0, 0.01, blocks.shape).astype("f2").view("u2")
     values = gguf.dequantize(stored, gguf.GGMLQuantizationType[weight_type.name])
     return upload_stored(device, stored, weight_type, values.shape), values.astype(np.float64)

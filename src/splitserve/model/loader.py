@@ -41,7 +41,8 @@ class Model:
         self._layer_bytes = layer_bytes
         # The log stores the fingerprint, so it must depend on the model and not on this program.
         self.fingerprint = hash_value((config.get_identity(), content_id, layer_bytes))[:32]
-        buffer_format = (compute_packing_version(), list(llama.list_tensors(self.config)))
+        packing_version = compute_packing_version({tensor.type for tensor in tensors.values()})
+        buffer_format = (packing_version, list(llama.list_tensors(self.config)))
         self._handle_prefix = hash_value((self.fingerprint, buffer_format))[:32]
 
     def build_shard(

@@ -1,7 +1,7 @@
 """Packing of a model's tensors into device buffers, one blob at a time."""
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Set
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -85,14 +85,15 @@ def _hash_blob(read_data: Callable[[], bytes]) -> str:
     return blake3.blake3(read_data()).hexdigest()
 
 
-def compute_packing_version() -> str:
+def compute_packing_version(used_types: Set[layout.WeightType]) -> str:
     """Hash a packed sample, so that a change of the layout cannot leave stale digests in use."""
     sample = np.arange(67 * 35).reshape(67, 35)
     packed = [
         layout.pack_weight(sample.astype(dtype), weight_type)
         for weight_type, dtype in layout.STORAGE_DTYPES.items()
     ]
-    for weight_type in layout.BLOCK_FORMATS:
+    block_types = layout.BLOCK_FORMATS.keys() & {*layout.BASE_BLOCK_TYPES, *used_types}
+    for weight_type in sorted(block_types):
         data = blake3.blake3().digest(get_source_size(weight_type, 67, 512))
         blocks = np.frombuffer(data, np.uint8).reshape(67, -1)
         packed.append(layout.pack_weight(blocks, weight_type))

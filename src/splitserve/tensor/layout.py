@@ -31,6 +31,12 @@ class WeightType(enum.IntEnum):
     Q4_K = 6
     Q5_K = 7
     Q6_K = 8
+    Q4_1 = 9
+    Q5_1 = 10
+    Q2_K = 11
+    Q3_K = 12
+    IQ4_NL = 13
+    IQ4_XS = 14
 
 
 # NumPy has no bfloat16, so such arrays hold the raw bits.
@@ -43,7 +49,8 @@ STORAGE_DTYPES: dict[WeightType, np.dtype[Any]] = {
 
 class BlockFormat(NamedTuple):
     """One row's block. A weight is `scale * group_scale * (quant - zero_point)`, minus
-    `minimum * group_minimum` in the types that have those fields.
+    `minimum * group_minimum` or plus `offset` in the types that have those fields. In the IQ4
+    types, the stored four bits are an index into `IQ4_LEVELS`, which `quant - zero_point` equals.
     """
 
     column_count: int
@@ -57,6 +64,8 @@ class BlockFormat(NamedTuple):
         fields = {name: self.source[name] for name in self.source.names or ()}
         if fields.pop("six_bit_factors", None) is not None:
             fields["group_scales"] = fields["group_minimums"] = np.dtype("8i1")
+        if fields.pop("six_bit_scales", None) is not None:
+            fields["group_scales"] = np.dtype("8i1")
         return np.dtype(list(fields.items()))
 
 
@@ -65,6 +74,7 @@ def _define_format(columns: int, quant_bits: int, zero_point: int, **fields: str
 
 
 _K_HEADER = {"scale": "<u2", "minimum": "<u2", "six_bit_factors": "12u1"}
+_OFFSET_HEADER = {"scale": "<u2", "offset": "<u2"}
 BLOCK_FORMATS = {
     WeightType.Q8_0: _define_format(32, 8, 128, scale="<u2", quants="<8u4"),
     WeightType.Q4_0: _define_format(32, 4, 8, scale="<u2", quants="<4u4"),
@@ -74,7 +84,22 @@ BLOCK_FORMATS = {
     WeightType.Q6_K: _define_format(
         256, 6, 32, quants="<32u4", high_bits="<16u4", group_scales="16i1", scale="<u2"
     ),
+    WeightType.Q4_1: _define_format(32, 4, 0, **_OFFSET_HEADER, quants="<4u4"),
+    WeightType.Q5_1: _define_format(32, 5, 0, **_OFFSET_HEADER, high_bits="<u4", quants="<4u4"),
+    WeightType.Q2_K: _define_format(
+        256, 2, 0, half_factors="16u1", quants="<16u4", scale="<u2", minimum="<u2"
+    ),
+    WeightType.Q3_K: _define_format(
+        256, 3, 4, high_bits="<8u4", quants="<16u4", half_factors="12u1", scale="<u2"
+    ),
+    WeightType.IQ4_NL: _define_format(32, 8, 128, scale="<u2", quants="<4u4"),
+    WeightType.IQ4_XS: _define_format(
+        256, 8, 128, scale="<u2", six_bit_scales="6u1", quants="<32u4"
+    ),
 }
+IQ4_LEVELS = (-127, -104, -83, -65, -49, -35, -22, -10, 1, 13, 25, 38, 53, 69, 89, 113)
+# Digests over these types name stored KV checkpoints, which a new type must not invalidate.
+BASE_BLOCK_TYPES = [weight_type for weight_type in BLOCK_FORMATS if weight_type <= WeightType.Q6_K]
 
 
 def round_up(value: int, multiple: int) -> int:
@@ -126,9 +151,15 @@ def _pack_blocks(matrix: NDArray[np.uint8], weight_type: WeightType) -> bytes:
         fields["group_minimums"] = np.concatenate(
             [minimums & 63, minimums >> 6 << 4 | nibbles >> 4], -1
         )
+    if "six_bit_scales" in fields:  # Two bytes of high bits, then four of low bits.
+        groups = np.arange(8, dtype=np.uint8)
+        high = fields["six_bit_scales"][..., groups // 4] >> groups % 4 * 2 & 3
+        low = fields["six_bit_scales"][..., 2 + groups // 2] >> groups % 2 * 4 & 15
+        fields["group_scales"] = (high << 4 | low).astype(np.int8) - 32
     if weight_type is WeightType.Q8_0:  # The dot product instructions take unsigned weights.
         fields["quants"] = fields["quants"] ^ np.uint32(0x80808080)
-    if weight_type is WeightType.Q5_0:  # Move column `4 * i + j` to bit `i` of byte `j`.
+    if weight_type in (WeightType.Q5_0, WeightType.Q5_1):
+        # Move column `4 * i + j` to bit `i` of byte `j`.
         bits = np.unpackbits(fields["high_bits"].copy().view(np.uint8), bitorder="little")
         words = np.packbits(bits.reshape(-1, 8, 4).transpose(0, 2, 1), bitorder="little")
         fields["high_bits"] = words.view("<u4").reshape(*blocks.shape, 1)

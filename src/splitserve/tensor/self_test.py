@@ -8,13 +8,20 @@ import numpy as np
 from splitserve.tensor import graph as ops
 from splitserve.tensor.device import Batch, Device, KvLayout
 from splitserve.tensor.graph import Graph, Weight, compute_rope_frequencies, encode_graph
-from splitserve.tensor.layout import BLOCK_FORMATS, STORAGE_DTYPES, WeightType, pack_weight
+from splitserve.tensor.layout import (
+    BASE_BLOCK_TYPES,
+    BLOCK_FORMATS,
+    STORAGE_DTYPES,
+    WeightType,
+    pack_weight,
+)
 from splitserve.tensor.sampling import SamplingParams
 
 # A kernel change that alters this digest also alters tokens, so old and new workers cannot mix.
-EXPECTED_DIGEST = "ec44e89235a56834b88cc0d25fcf0812fd22aa10cfd8768dc7d0a5cd3ca3b100"
+EXPECTED_DIGEST = "ec44e89235a56834cbba7db14583d7af3a6d7acc5e8638ccd52496b5dccbd209"
 MEMORY_BYTES = 2**20
 
+_PREFIX_BYTES = 8  # This part of the digest names KV pools, so it omits the types added later.
 _LAYOUT = KvLayout(block_count=9, block_size=64, layer_count=1, head_count=1, head_size=6)
 _WIDTH, _VOCABULARY_SIZE, _ROW_COUNT = 21, 83, 563
 _SAMPLING = (
@@ -54,15 +61,17 @@ def compute_digest(device: Device) -> str:
     graph.add_op(ops.Sample(graph.add_op(ops.Matmul(selected, head))))
     hasher.update(device.run_graph(device.register_graph(encode_graph(graph)), batch))
     hasher.update(device.read_kv(np.array([[1, 0, _LAYOUT.block_size]], np.int32)))
-    hasher.update(_run_quantized_ops(device))
-    return hasher.hexdigest()
+    hasher.update(_run_quantized_ops(device, BASE_BLOCK_TYPES))
+    prefix = hasher.hexdigest(_PREFIX_BYTES)
+    hasher.update(_run_quantized_ops(device, sorted(BLOCK_FORMATS.keys() - BASE_BLOCK_TYPES)))
+    return prefix + hasher.hexdigest()[len(prefix) :]
 
 
-def _run_quantized_ops(device: Device) -> bytes:
-    """Return the sum of one matmul of each quantized type, for three embedded tokens."""
+def _run_quantized_ops(device: Device, weight_types: list[WeightType]) -> bytes:
+    """Return the sum of one matmul of each of `weight_types`, for three embedded tokens."""
     graph = Graph()
     embedded = graph.add_op(ops.Embedding(_create_weight(device, WeightType.Q6_K, _WIDTH, 256)))
-    weights = (_create_weight(device, weight_type, _WIDTH, 256) for weight_type in BLOCK_FORMATS)
+    weights = (_create_weight(device, weight_type, _WIDTH, 256) for weight_type in weight_types)
     total, *products = (graph.add_op(ops.Matmul(embedded, weight)) for weight in weights)
     for product in products:
         total = graph.add_op(ops.Add(total, product))
@@ -102,7 +111,7 @@ def _create_weight(device: Device, weight_type: WeightType, *shape: int) -> Weig
     if block := BLOCK_FORMATS.get(weight_type):
         size = math.prod(shape) // block.column_count * block.source.itemsize
         blocks = np.frombuffer(hasher.digest(size), block.source).copy()
-        for field in {"scale", "minimum"}.intersection(block.source.names or ()):
+        for field in {"scale", "minimum", "offset"}.intersection(block.source.names or ()):
             blocks[field] = blocks[field] & 0x83FF | 0x1000  # Finite, and of similar magnitude.
         stored = blocks.view(np.uint8).reshape(shape[0], -1)
     else:  # Multiples of 1/128 are exact in every type.

@@ -10,7 +10,7 @@ import blake3
 import filelock
 import numba
 from llvmlite import ir
-from numba.core import types
+from numba.core import config, types
 from numba.core.caching import FunctionCache
 from numba.core.registry import cpu_target
 from numba.core.typing.templates import AbstractTemplate, infer_global
@@ -139,17 +139,33 @@ def compile_entry_point(function: Callable[..., int]) -> Any:
     # It names the entry after the function, so a digest in that name covers every file.
     function.__qualname__ = f"{function.__name__}_{_SOURCE_DIGEST}"
     signature = types.int64(*[types.int64] * function.__code__.co_argcount)
-    with lock_compilation(function):
-        return numba.cfunc(signature, cache=True, error_model="numpy")(function)
+    with lock_compilation(function) as is_cached:
+        return numba.cfunc(signature, cache=is_cached, error_model="numpy")(function)
+
+
+def set_fallback_cache_directory(directory: Path) -> None:
+    """Cache machine code in `directory` if the installation and the home are both read-only."""
+    if _find_cache_directory(hash_sources) is None:
+        config.CACHE_DIR = str(directory)
+
+
+def _find_cache_directory(function: Callable[..., Any]) -> Path | None:
+    try:
+        return Path(FunctionCache(function).cache_path)
+    except RuntimeError:  # None of Numba's locations is writable.
+        return None
 
 
 @contextlib.contextmanager
-def lock_compilation(function: Callable[..., Any]) -> Iterator[None]:
-    """Let workers that start together compile `function` once, and the others load the result."""
-    name, cache_directory = function.__qualname__, Path(FunctionCache(function).cache_path)
+def lock_compilation(function: Callable[..., Any]) -> Iterator[bool]:
+    """Let workers that start together compile `function` once, and the others load the result.
+
+    Yield whether the result can be cached.
+    """
+    name, cache_directory = function.__qualname__, _find_cache_directory(function)
     with contextlib.ExitStack() as stack:
-        if not any(cache_directory.glob(f"*{name}*.nbc")):
+        if cache_directory and not any(cache_directory.glob(f"*{name}*.nbc")):
             lock = filelock.FileLock(cache_directory / f"{name}.lock", _COMPILE_LOCK_TIMEOUT_S)
             with contextlib.suppress(filelock.Timeout):  # The lock's holder may be paused.
                 stack.enter_context(lock)
-        yield
+        yield cache_directory is not None

@@ -73,9 +73,12 @@ def multiply_panels(op: Instruction, task: Task, first_panel: int, end_panel: in
 
             decoded = decode_groups(op.weight_type, weights, stride, group, _TILE_VECTORS)
             source, step = frames + op.source + group * ACTIVATION_BYTES, task.frame_bytes
-            if op.quant_bits == 6:
+            if op.quant_bits == 6 or op.quant_bits == 3:
                 for row in range(row_count):
                     add_group_products(sums + row * _ROW_BYTES, decoded, source + row * step, 6)
+            elif op.quant_bits == 2:
+                for row in range(row_count):
+                    add_group_products(sums + row * _ROW_BYTES, decoded, source + row * step, 2)
             elif HAS_VNNI or op.quant_bits == 8:
                 for row in range(row_count):
                     add_group_products(sums + row * _ROW_BYTES, decoded, source + row * step, 8)
@@ -104,7 +107,10 @@ def embed_token(op: Instruction, frame: int, token_id: int) -> None:
         if column == 0:
             store_tile(decoded, decode_groups(op.weight_type, panel, 0, group, DECODED_VECTORS))
         quant = np.float32(view_uint8(lane)[column // 4 * VECTOR_BYTES + column % 4])
+        half, zero_point = column // LANES, np.float32(Q6_ZERO_POINT)
         value = quant * factors[0] + factors[LANES]
-        if op.quant_bits == 6:
-            value = (quant - np.float32(Q6_ZERO_POINT)) * factors[column // LANES * LANES]
+        if op.quant_bits == 6 or op.quant_bits == 3:
+            value = (quant - zero_point) * factors[half * LANES]
+        elif op.quant_bits == 2:
+            value = quant * factors[0] - zero_point * factors[(1 + half) * LANES]
         view_float32(frame + op.target)[index] = value

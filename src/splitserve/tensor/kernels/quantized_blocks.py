@@ -1,8 +1,11 @@
 """Intrinsics for groups of 32 quantized columns: decoding, and exact integer dot products.
 
 A decoded group of a panel is a tile of `DECODED_VECTORS`: eight vectors whose lanes each hold four
-unsigned quants of a row, then two factors. A weight is `quant * first + second`, except in Q6_K,
-where it is `(quant - 32) * factor` with one factor for each half of the group.
+unsigned quants of a row, then three factors. With `half` as 0 or 1 for each 16 columns, a weight is
+
+    (quant - 32) * factors[half]                   in Q3_K and Q6_K,
+    quant * factors[0] - 32 * factors[1 + half]    in Q2_K,
+    quant * factors[0] + factors[1]                in the other types.
 
 A group of activations takes `ACTIVATION_BYTES`: 32 int8 quants, their float32 scale, their float32
 sum, and for each half the int32 sum times -32, which applies Q6_K's zero point.
@@ -35,11 +38,11 @@ from splitserve.tensor.kernels.tiles import (
     emit_pointer,
 )
 from splitserve.tensor.kernels.weights import emit_type_switch
-from splitserve.tensor.layout import BLOCK_FORMATS, WeightType
+from splitserve.tensor.layout import BLOCK_FORMATS, IQ4_LEVELS, WeightType
 from splitserve.tensor.program import ACTIVATION_BYTES, GROUP_COLUMNS, LANES, VECTOR_BYTES
 
 WORD_COUNT = GROUP_COLUMNS // 4
-DECODED_VECTORS = WORD_COUNT + 2
+DECODED_VECTORS = WORD_COUNT + 3
 Q6_ZERO_POINT = BLOCK_FORMATS[WeightType.Q6_K].zero_point
 HAS_VNNI = bool({"avx512vnni", "avxvnni"} & CPU_FEATURES)
 
@@ -99,12 +102,18 @@ class _GroupDecoder:
 
     def emit_tile(self) -> Tile:
         words = (self._emit_quants(word) for word in range(WORD_COUNT))
-        return [*(self._builder.bitcast(word, VECTOR) for word in words), *self._emit_factors()]
+        tile = [*(self._builder.bitcast(word, VECTOR) for word in words), *self._emit_factors()]
+        return tile + [VECTOR(ir.Undefined)] * (DECODED_VECTORS - len(tile))
 
     def _emit_quants(self, word: int) -> Value:
         get_index, load_word = self._emit_index, partial(self._emit_load, I32)
         if self._type is WeightType.Q8_0:
             return load_word("quants", word)
+        if self._type in (WeightType.Q2_K, WeightType.Q3_K):
+            return self._emit_narrow_quants(word)
+        if self._type in (WeightType.IQ4_NL, WeightType.IQ4_XS):
+            words = load_word("quants", word % 4, get_index(4, 8, 16))
+            return _emit_iq4_lookup(self._builder, self._emit_bits(words, I64(word // 4 * 4), 4))
         if self._type is WeightType.Q6_K:
             low = load_word("quants", word, get_index(8, 0, 16)), get_index(0, 4)
             high_word, high_index, high_shift = word, get_index(0, 0, 8), get_index(2, 4)
@@ -123,12 +132,32 @@ class _GroupDecoder:
         high = self._emit_bits(high_bits, high_shift, self._format.quant_bits - 4)
         return self._builder.or_(quants, self._builder.shl(high, INT32_VECTOR(4)))
 
+    def _emit_narrow_quants(self, word: int) -> Value:
+        builder, get_index = self._builder, self._emit_index
+        words = self._emit_load(I32, "quants", word, get_index(0, 0, 8))
+        quants = self._emit_bits(words, get_index(2, 4), 2)
+        if self._type is WeightType.Q2_K:  # Times its half's 4-bit scale, a quant has six bits.
+            half_factors = self._emit_half_factors(word // 4, get_index(2, 4, 8))
+            return builder.mul(quants, self._emit_bits(half_factors, _ZERO, 4))
+        high = self._emit_bits(self._emit_load(I32, "high_bits", word), self._group, 1)
+        quants = builder.or_(quants, builder.shl(high, INT32_VECTOR(2)))
+        bias = Q6_ZERO_POINT - self._format.zero_point
+        return builder.add(quants, INT32_VECTOR(bias * 0x01010101))
+
     def _emit_factors(self) -> Tile:
         builder = self._builder
         scale = self._emit_float16("scale")
         if self._type is WeightType.Q6_K:
             index = self._emit_index(2, 4, 8)
             return [builder.fmul(scale, self._emit_int8("group_scales", i, index)) for i in (0, 1)]
+        if self._type is WeightType.Q3_K:
+            return [builder.fmul(scale, self._emit_q3_scale(half)) for half in (0, 1)]
+        if self._type is WeightType.Q2_K:
+            return [scale, *map(self._emit_q2_minimum, (0, 1))]
+        if self._type in (WeightType.Q4_1, WeightType.Q5_1):
+            return [scale, self._emit_float16("offset")]
+        if self._type is WeightType.IQ4_XS:
+            scale = builder.fmul(scale, self._emit_int8("group_scales", 0, self._group))
         if self._format.zero_point:
             return [scale, builder.fmul(scale, VECTOR(-float(self._format.zero_point)))]
         if self._omits_shift:
@@ -138,6 +167,26 @@ class _GroupDecoder:
             builder.fmul(scale, self._emit_int8("group_scales", 0, self._group)),
             builder.fmul(minimum, self._emit_int8("group_minimums", 0, self._group)),
         ]
+
+    def _emit_q3_scale(self, half: int) -> Value:
+        """Bytes 0 to 7 hold the low four bits of the 16 scales, and bytes 8 to 11 the high two."""
+        builder, get_index = self._builder, self._emit_index
+        low_byte = self._emit_half_factors(half, get_index(2, 4))
+        high_byte = self._emit_half_factors(8 + half, get_index(2))
+        low = self._emit_bits(low_byte, get_index(0, 0, 4), 4)
+        high = self._emit_bits(high_byte, get_index(0, 2, 4), 2)
+        unsigned = builder.or_(low, builder.shl(high, INT32_VECTOR(4)))
+        return builder.sitofp(builder.sub(unsigned, INT32_VECTOR(32)), VECTOR)
+
+    def _emit_q2_minimum(self, half: int) -> Value:
+        builder = self._builder
+        half_factors = self._emit_half_factors(half, self._emit_index(2, 4, 8))
+        half_minimum = builder.sitofp(self._emit_bits(half_factors, I64(4), 4), VECTOR)
+        minimum = builder.fmul(self._emit_float16("minimum"), VECTOR(1 / Q6_ZERO_POINT))
+        return builder.fmul(minimum, half_minimum)
+
+    def _emit_half_factors(self, base: int, index: Value) -> Value:
+        return self._builder.zext(self._emit_load(I8, "half_factors", base, index), INT32_VECTOR)
 
     def _emit_by_nibble(self, element_type: Value, low: float, high: float) -> Value:
         """Return a vector of `high` if the Q4_K group is in the high nibbles, or else of `low`."""
@@ -176,6 +225,27 @@ class _GroupDecoder:
         shifts = emit_broadcast(builder, builder.trunc(shift, I32))
         mask = INT32_VECTOR((2**bit_count - 1) * 0x01010101)
         return builder.and_(builder.lshr(words, shifts), mask)
+
+
+def _emit_iq4_lookup(builder: Builder, indices: Value) -> Value:
+    """Replace each byte of `indices` with its element of `IQ4_LEVELS`, plus 128."""
+    levels = [level ^ -128 for level in IQ4_LEVELS]  # The same bits, as int8.
+    if "avx2" in CPU_FEATURES:
+        register_type, halves = ir.VectorType(I8, 32), []
+        for lanes in range(LANES // 2), range(LANES // 2, LANES):
+            half = _emit_shuffle(builder, indices, indices, lanes)
+            operands = register_type(levels * 2), builder.bitcast(half, register_type)
+            result = emit_call(builder, "llvm.x86.avx2.pshuf.b", register_type, *operands)
+            halves.append(builder.bitcast(result, half.type))
+        return _emit_shuffle(builder, halves[0], halves[1], range(LANES))
+    byte_type = ir.VectorType(I8, VECTOR_BYTES)
+    result = byte_type(0)
+    for index, level in enumerate(levels):
+        is_equal = builder.icmp_unsigned(
+            "==", builder.bitcast(indices, byte_type), byte_type(index)
+        )
+        result = builder.select(is_equal, byte_type(level), result)
+    return builder.bitcast(result, INT32_VECTOR)
 
 
 @intrinsic(TILE, int64, int64, int64, int64, CONSTANT)
@@ -253,7 +323,8 @@ def add_group_products(
 ) -> None:
     """Add the product of each decoded group and `activations` to a vector at `sums`.
 
-    `bit_count` is 6 for Q6_K. For the other types, any other upper bound gives the same bits.
+    `bit_count` is 2 for Q2_K, and 6 for Q3_K and Q6_K. For the other types, any other upper bound
+    gives the same bits.
     """
 
     def load_field(offset: int, field_type: Value) -> Value:
@@ -266,14 +337,19 @@ def add_group_products(
     scale, input_sum = load_field(_SCALE, _FLOAT), load_field(_SUM, _FLOAT)
     half_sums = [load_field(_HALF_SUMS + 4 * half, I32) for half in range(2)]
     for panel, start in enumerate(range(0, len(decoded), DECODED_VECTORS)):
-        *quants, first, second = decoded[start : start + DECODED_VECTORS]
+        *quants, first, second, third = decoded[start : start + DECODED_VECTORS]
         pairs = [[builder.bitcast(quants[i], INT32_VECTOR), inputs[i]] for i in range(WORD_COUNT)]
         if bit_count == 6:
-            low = builder.sitofp(emit_dot(builder, half_sums[0], pairs[:4], 6), VECTOR)
-            high = builder.sitofp(emit_dot(builder, half_sums[1], pairs[4:], 6), VECTOR)
+            dot = emit_dot(builder, half_sums[0], pairs[:4], 6)
+            high_dot = emit_dot(builder, half_sums[1], pairs[4:], 6)
+            addend = builder.fmul(builder.sitofp(high_dot, VECTOR), second)
+        elif bit_count == 2:
+            dot = emit_dot(builder, INT32_VECTOR(0), pairs, 6)
+            low_sum, high_sum = (builder.sitofp(half_sum, VECTOR) for half_sum in half_sums)
+            addend = emit_fma(builder, low_sum, second, builder.fmul(high_sum, third))
         else:
-            low = builder.sitofp(emit_dot(builder, INT32_VECTOR(0), pairs, bit_count), VECTOR)
-            high = input_sum
-        product = emit_fma(builder, low, first, builder.fmul(high, second))
+            dot = emit_dot(builder, INT32_VECTOR(0), pairs, bit_count)
+            addend = builder.fmul(input_sum, second)
+        product = emit_fma(builder, builder.sitofp(dot, VECTOR), first, addend)
         pointer = emit_pointer(builder, sums, I64(panel * VECTOR_BYTES), VECTOR)
         builder.store(emit_fma(builder, product, scale, builder.load(pointer)), pointer)
