@@ -85,6 +85,7 @@ def define_byte_level(pattern, *special_tokens, normalizer=None):
         "normalizer": normalizer,
         "pre_tokenizer": {"type": "Sequence", "pretokenizers": steps},
     }
+    definition["model"]["ignore_merges"] = pattern in (LLAMA3_PATTERN, TEKKEN_PATTERN)
     return add_special_tokens(definition, special_tokens)
 
 

@@ -226,6 +226,13 @@ def test_missing_or_unexpected_tensor_is_named(write_model, name, values, messag
         load_model(write_model(tensors={name: values}))
 
 
+def test_only_an_embedding_models_pooling_type_is_refused(write_model):
+    expected = load_model(write_model()).config
+    assert load_model(write_model({"llama.pooling_type": 0})).config == expected
+    with pytest.raises(UserError, match="pooling_type 1 is not supported"):
+        load_model(write_model({"llama.pooling_type": 1}))
+
+
 def test_unsupported_tensor_type_is_named(write_model):
     with pytest.raises(UserError, match=r"tensor output\.weight has unsupported type TQ2_0"):
         load_model(write_model(types=["Q8_0", "TQ2_0"]))

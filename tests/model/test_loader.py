@@ -13,6 +13,7 @@ from splitserve.model.digest_cache import get_cached_digest
 from splitserve.model.loader import load_model
 from splitserve.model.source_file import SourceFile
 from splitserve.tensor import layout
+from splitserve.tensor.self_test import EXPECTED_DIGEST
 from tests.model.checkpoints import (
     BASE_SETTINGS,
     LLAMA3_SCALING,
@@ -231,3 +232,9 @@ def test_loading_imports_no_kernels():
         "sys.exit('numba' in sys.modules)"
     )
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_names_in_stored_kv_checkpoints_are_those_of_the_first_release():
+    shard = load_model("synthetic:tiny").build_shard(range(1), block_count=1)
+    assert shard.buffers[0].handle.startswith("cc060861b9f691d683cc29db4b6ab5cf.")
+    assert EXPECTED_DIGEST.startswith("ec44e89235a56834")

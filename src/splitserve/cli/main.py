@@ -22,6 +22,7 @@ _COMMANDS = {
     "status": "show_status",
     "chat": "run_chat",
     "reference": "run_reference",
+    "convert": "run_convert",
     "bench": "run_bench",
     "demo": "run_demo",
     "cluster": "app",

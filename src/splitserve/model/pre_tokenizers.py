@@ -1,6 +1,6 @@
 """How byte-level BPE tokenizers split text into words. A GGUF file stores only a name for that."""
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 
 class PreTokenizer(NamedTuple):
@@ -46,7 +46,7 @@ _DEEPSEEK_LLM_PATTERNS = (
 _DEEPSEEK_CODER_PATTERNS = (r"[\r\n]", r"\s?\p{L}+", r"\s?\p{P}+", _DEEPSEEK_CJK_PATTERN, r"\p{N}")
 
 _LLAMA3 = PreTokenizer((LLAMA3_PATTERN,), adds_bos=True, ignores_merges=True)
-_QWEN2 = PreTokenizer((LLAMA3_PATTERN.replace("{1,3}", "{1,1}"),), normalizer={"type": "NFC"})
+_QWEN2 = PreTokenizer((LLAMA3_PATTERN.replace("{1,3}", ""),), normalizer={"type": "NFC"})
 _SMOLLM = PreTokenizer((r"\p{N}", _GPT2_PATTERN))
 _TEKKEN = PreTokenizer((TEKKEN_PATTERN,), adds_bos=True, ignores_merges=True)
 
@@ -69,3 +69,25 @@ PRE_TOKENIZERS = {
     "smaug-bpe": PreTokenizer((LLAMA3_PATTERN,)),
     "starcoder": _SMOLLM,
 }
+
+
+def find_pre_tokenizer_name(definition: dict[str, Any]) -> str | None:
+    """Return the first name that stands for the stages of the `tokenizer.json` `definition`."""
+    stage, patterns = definition.get("pre_tokenizer") or {}, []
+    for step in stage.get("pretokenizers", [stage]):
+        match step:
+            case {"type": "Split", "pattern": {"Regex": regex}, "behavior": "Isolated"}:
+                patterns.append(regex)
+            case {"type": "Digits", "individual_digits": True}:
+                patterns.append(r"\p{N}")
+            case {"type": "ByteLevel", "add_prefix_space": False}:
+                if step.get("use_regex", True):
+                    patterns.append(_GPT2_PATTERN)
+            case _:
+                return None
+    ignores_merges = definition["model"].get("ignore_merges", False)
+    stages = tuple(patterns), ignores_merges, definition.get("normalizer")
+    for name, candidate in PRE_TOKENIZERS.items():
+        if (candidate.patterns, candidate.ignores_merges, candidate.normalizer) == stages:
+            return name
+    return None
