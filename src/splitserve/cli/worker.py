@@ -65,6 +65,11 @@ def run_worker(
     ] = None,
 ) -> None:
     """Run a worker. A coordinator gives it a shard."""
+    from splitserve.tensor.kernels.compiler import set_fallback_cache_directory
+
+    directory = directory or _get_default_directory(port)
+    set_fallback_cache_directory(directory / "kernels")  # The imports below compile kernels.
+
     from splitserve.worker.checkpoint.checkpointer import Checkpointer
     from splitserve.worker.checkpoint.file import CheckpointStore
     from splitserve.worker.execution.device_thread import DeviceThread, RunnerFactory
@@ -79,7 +84,6 @@ def run_worker(
     create_runner: RunnerFactory = DeviceThread
     if step_time is not None:
         create_runner = partial(StepTimeEmulator, parse_step_time(step_time))
-    directory = directory or _get_default_directory(port)
     store = BlobStore(directory, parse_size(cache_size))
     checkpointer = Checkpointer(CheckpointStore(directory), is_enabled=kv_checkpoints)
 

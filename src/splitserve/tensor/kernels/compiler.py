@@ -146,6 +146,8 @@ def compile_entry_point(function: Callable[..., int]) -> Any:
 def set_fallback_cache_directory(directory: Path) -> None:
     """Cache machine code in `directory` if the installation and the home are both read-only."""
     if _find_cache_directory(hash_sources) is None:
+        with contextlib.suppress(OSError):  # Numba would make a new parent readable by all users.
+            directory.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         config.CACHE_DIR = str(directory)
 
 

@@ -50,8 +50,9 @@ def _compile(*parameters: Any) -> Callable[[_Function], _Function]:
 
     def compile_function(function: _Function) -> _Function:
         function.__qualname__ = f"{function.__name__}_{_IMPORTS_DIGEST}"
-        with lock_compilation(function):
-            return cast(_Function, numba.njit(parameters, cache=True, boundscheck=True)(function))
+        with lock_compilation(function) as is_cached:
+            decorate = numba.njit(parameters, cache=is_cached, boundscheck=True)
+            return cast(_Function, decorate(function))
 
     return compile_function
 
