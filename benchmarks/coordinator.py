@@ -40,6 +40,7 @@ from splitserve.protocol.session import (
     Refused,
     SessionRequest,
     SessionSnapshot,
+    hash_request,
 )
 from splitserve.rpc.tls import Credentials
 from splitserve.settings import Settings
@@ -91,8 +92,8 @@ class Conversation(Exchange):
         self._open_session(prompt, int(self._rng.integers(*self._answer_lengths)))
 
     def build_message(self, channel):
-        if self._tag:
-            return GetSession(channel, self._request.session_id, "", True, self._tag)
+        if self._digest:
+            return GetSession(channel, self._request.session_id, "", True, self._digest)
         return OpenSession(channel, self._request)
 
     def handle_reply(self, reply):
@@ -102,7 +103,7 @@ class Conversation(Exchange):
             asyncio.get_running_loop().call_later(1, self._pool.send_exchange, self)
             return
         if isinstance(reply, SessionSnapshot):
-            self._tag, end = reply.tag, len(reply.token_ids)
+            self._digest, end = hash_request(reply.request), len(reply.token_ids)
         else:
             end = reply.position
         start = end - len(reply.token_ids)
@@ -132,7 +133,7 @@ class Conversation(Exchange):
         session_id, sampling = str(next(self.session_ids)), SamplingParams()
         self._request = SessionRequest(session_id, "", prompt, sampling, max_tokens, (), b"")
         self._expected = ((len(prompt) // 4 + np.arange(max_tokens)) % VOCAB_SIZE).tolist()
-        self._tag, self._position, self._token_at = 0, 0, time.monotonic()
+        self._digest, self._position, self._token_at = b"", 0, time.monotonic()
         self._pool.send_exchange(self)
 
 

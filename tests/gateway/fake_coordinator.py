@@ -123,6 +123,8 @@ class FakeCoordinator:
         if isinstance(message, messages.OutageReport):
             return
         self.received.append(message)
+        if isinstance(message, messages.StaleTermReport):
+            return
         if isinstance(message, messages.Unsubscribe):
             self.subscriptions.pop((connection, message.channel), None)
             return

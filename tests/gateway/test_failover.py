@@ -6,7 +6,13 @@ import time
 import pytest
 
 from splitserve.gateway.sessions.coordinators import HOLD_TIMEOUT_S, SILENCE_TIMEOUT_S
-from splitserve.protocol.session import DeleteSession, GetSession, SessionUpdate, SessionUpdates
+from splitserve.protocol.session import (
+    DeleteSession,
+    GetSession,
+    SessionUpdate,
+    SessionUpdates,
+    StaleTermReport,
+)
 from tests.gateway.fake_coordinator import compute_tokens
 from tests.gateway.harness import SEED, TOKEN_COUNT, read_error
 from tests.helpers import wait_until
@@ -73,6 +79,7 @@ async def test_stale_coordinator_is_ignored(harness):
 
     successor.is_silent = True
     assert "stale term 1" in (await harness.wait_for_coordinator(None))["reason"]
+    await wait_until(lambda: StaleTermReport(2) in stale.received)
     assert (await stream.read_to_pause())["position"] == 5
     successor.is_silent = False
     await check_remaining_tokens(harness, stream)

@@ -14,6 +14,7 @@ from splitserve.protocol.session import (
     SessionRequest,
     SessionSnapshot,
     SessionUpdates,
+    hash_request,
 )
 from splitserve.tensor.sampling import SamplingParams
 from tests.simulation.engine import Process, check_promise
@@ -47,7 +48,7 @@ class SimulatedClient(Process):
         self._numbers = itertools.count(1)
         self._channel = None
         self._build_command = None
-        self._known_tag = None
+        self._known_digest = None
         self._answered_channel = None
         self._history = []
         self._received, self._expected = [], []
@@ -60,8 +61,8 @@ class SimulatedClient(Process):
         if self._build_command:
             self._channel = next(self._numbers)
             command = self._build_command(self._channel)
-            if self._known_tag and isinstance(command, OpenSession | GetSession):
-                fields = self.request.session_id, self.request.tenant, True, self._known_tag
+            if self._known_digest and isinstance(command, OpenSession | GetSession):
+                fields = self.request.session_id, self.request.tenant, True, self._known_digest
                 command = GetSession(self._channel, *fields, len(self._received))
             self._send_event(GatewayMessage(self._index, command))
 
@@ -85,7 +86,7 @@ class SimulatedClient(Process):
                 self._end_turn()
             elif item.channel != self._answered_channel:  # The first reply starts at position 0.
                 if isinstance(item, SessionSnapshot):
-                    self._known_tag = item.tag
+                    self._known_digest = hash_request(item.request)
                 known_count, self._answered_channel = len(self._received), item.channel
                 check_promise(item.token_ids[:known_count] == self._received, "P2: lost tokens")
                 self._accept_tokens(item.token_ids[known_count:], len(item.token_ids), item)
@@ -111,7 +112,7 @@ class SimulatedClient(Process):
         self._send_command(command_type, self.request.session_id, self.request.tenant, *fields)
 
     def _close_channel(self):
-        self._channel = self._build_command = self._token_at = self._known_tag = None
+        self._channel = self._build_command = self._token_at = self._known_digest = None
 
     def start_turn(self):
         rng = self._rng

@@ -10,6 +10,7 @@ from splitserve.coordinator import interface as events
 from splitserve.coordinator.core import CoordinatorCore
 from splitserve.coordinator.schedulers.client import GroupFailedError
 from splitserve.membership.cluster_state import decode_cluster_record
+from splitserve.protocol.ids import StaleTermError
 from splitserve.protocol.worker import Hello
 from splitserve.sessions.effects import LoadSession, LoadTags, SendToGateway
 from splitserve.tokenlog.entries import EpochAdvanced
@@ -41,6 +42,7 @@ class SimulatedCoordinator(Process):
         self.world = world
         self.term = world.log.start_term()
         self.groups = {}
+        self._nonce = world.log.election_count
         self._connections = {}
         self._entries = []
         self._committed_count = 0
@@ -102,7 +104,13 @@ class SimulatedCoordinator(Process):
             if not is_pending or not self.world.network.can_connect(self, worker):
                 continue
             try:
-                worker.core.handle_hello(Hello("cluster", self.term), has_coordinator=False)
+                worker.core.handle_hello(
+                    Hello("cluster", self.term, self._nonce), has_coordinator=False
+                )
+            except StaleTermError as error:
+                self.world.log.min_epoch = error.epoch + 1
+                self.kill()
+                return
             except CommandError:
                 continue
             if previous := self.world.device_connections.get(worker):

@@ -12,10 +12,12 @@ from splitserve.protocol.worker import (
     DropBlocks,
     FreeBuffer,
     GetTensor,
+    Hello,
     LoadBlob,
     RegisterGraph,
     SetKvPool,
     SetTensor,
+    TermRefused,
 )
 from splitserve.rpc.address import parse_address
 from splitserve.rpc.connection import RemoteError
@@ -124,8 +126,8 @@ async def test_old_coordinator_is_refused(client):
     await successor.send_hello(term=2)
     with pytest.raises(RemoteError, match="not allowed"):
         await client.send_request(FreeBuffer("a"))
-    with pytest.raises(RemoteError, match="term 1 is older"):
-        await client.send_hello(term=1)
+    for hello in (Hello("cluster", term=1), Hello("cluster", term=2, nonce=7)):
+        assert await client.send_request(hello) == TermRefused(epoch=2)
     client.send_message(DropBlocks([(1, 1)]))
     await client.connection.wait_closed()
     await assert_state_intact(successor)

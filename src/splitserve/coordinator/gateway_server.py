@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from splitserve.coordinator.interface import Event, GatewayDisconnected, GatewayMessage
 from splitserve.protocol.announcements import compress_announcement
-from splitserve.protocol.session import Announcement, OutageReport, ToGateway
+from splitserve.protocol.session import Announcement, OutageReport, StaleTermReport, ToGateway
 from splitserve.rpc.connection import Connection
 from splitserve.rpc.frame import Envelope
 
@@ -16,10 +16,12 @@ class GatewayServer:
         dispatch_event: Callable[[Event], None],
         build_announcement: Callable[[], Announcement],
         handle_outage_report: Callable[[OutageReport], None],
+        handle_stale_term: Callable[[int], None],
     ) -> None:
         self._dispatch_event = dispatch_event
         self._build_announcement = build_announcement
         self._handle_outage_report = handle_outage_report
+        self._handle_stale_term = handle_stale_term
         self._previous: Announcement | None = None  # The last one that every connection got.
         self._next_ids = itertools.count()
         self._ids: dict[Connection, int] = {}
@@ -45,6 +47,8 @@ class GatewayServer:
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
         if isinstance(envelope.message, OutageReport):
             self._handle_outage_report(envelope.message)
+        elif isinstance(envelope.message, StaleTermReport):
+            self._handle_stale_term(envelope.message.term)
         else:
             self._dispatch_event(GatewayMessage(self._ids[connection], envelope.message))
 

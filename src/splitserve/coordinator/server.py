@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import logging
+from typing import cast
 
 from splitserve.coordinator.config import CoordinatorConfig
 from splitserve.coordinator.election.leader_transfer import PreemptionMonitor
@@ -18,6 +19,7 @@ from splitserve.heap_reserve import HeapReserve
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.model.loader import Model
 from splitserve.placement.topology import Topology
+from splitserve.protocol.ids import StaleTermError
 from splitserve.protocol.session import Announcement, ClusterStatus, FromGateway
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.settings import Settings
@@ -54,11 +56,15 @@ class CoordinatorServer:
         self._endpoint = Endpoint(FromGateway, config.credentials)
         self._preemption = PreemptionMonitor(self._endpoint)
         self._gateways = GatewayServer(
-            self._dispatch_event, self._build_announcement, self._preemption.record_report
+            self._dispatch_event,
+            self._build_announcement,
+            self._preemption.record_report,
+            self._handle_stale_term,
         )
         self._pool = GroupProcessPool(config.group_command, config.topology.group_count)
         self._reserve = HeapReserve(estimate_takeover_bytes(config.topology, config.settings))
         self._term: Term | None = None
+        self._min_epoch = 1  # Of its next term. It exceeds the log's only after a rollback.
         self._log_space = EtcdSpaceMonitor(config.etcd_endpoints, config.credentials)
         self._log_leader: str | None = None
         self._log_problem: str | None = "the log's members have not answered yet"
@@ -101,7 +107,11 @@ class CoordinatorServer:
                 tasks.create_task(warm_up),
             ]
             leadership = await win_election(
-                etcd, self._config.cluster_name, self._config.name, self._preemption.should_preempt
+                etcd,
+                self._config.cluster_name,
+                self._config.name,
+                self._preemption.should_preempt,
+                min_epoch=self._min_epoch,
             )
             for task in preparations:
                 task.cancel()
@@ -124,6 +134,10 @@ class CoordinatorServer:
             await self._term.run()
         except* LeadershipLostError:
             logger.warning("another coordinator has taken over")
+        except* StaleTermError as errors:
+            error = cast(StaleTermError, get_first_error(errors))
+            logger.warning("resigning, because %s", error)
+            self._min_epoch = error.epoch + 1
         except* GroupFailedError as errors:
             logger.error("resigning, because %s", get_first_error(errors))
         except* UserError:
@@ -137,6 +151,10 @@ class CoordinatorServer:
     def _dispatch_event(self, event: Event) -> None:
         if self._term:
             self._term.dispatch_event(event)
+
+    def _handle_stale_term(self, newer_term: int) -> None:
+        if self._term:
+            self._term.resign_if_below(newer_term)
 
     def _get_status(self) -> ClusterStatus | None:
         if self._term is None or self._term.core is None:

@@ -16,6 +16,7 @@ from splitserve.coordinator.schedulers.process_pool import GroupProcess, GroupPr
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.membership.provisioning.worker_client import ClientContext, WorkerClient
 from splitserve.placement.topology import Slot
+from splitserve.protocol.ids import StaleTermError
 from splitserve.protocol.scheduler import GroupEvent, StartGroup
 from splitserve.protocol.session import SessionRequest
 from splitserve.protocol.worker import Hello
@@ -74,7 +75,7 @@ class Term:
     async def run(self) -> None:
         """Serve until the leadership is lost or the core fails. Raises an `ExceptionGroup`."""
         config, store, leadership = self._config, self._store, self._leadership
-        hello = Hello(leadership.cluster_id, leadership.epoch)
+        hello = Hello(leadership.cluster_id, leadership.epoch, leadership.record.nonce)
         self.set_epoch(leadership.epoch)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._run_log())
@@ -137,6 +138,11 @@ class Term:
             # The core may be inconsistent. The next term rebuilds it from the log and the workers.
             self.core = None
             self._failure.set_exception(error)
+
+    def resign_if_below(self, term: int) -> None:
+        if self.core is not None and self._leadership.epoch < term:
+            self.core = None
+            self._failure.set_exception(StaleTermError(term))
 
     # LogListener
 

@@ -5,10 +5,12 @@ unique per connection. Every request is safe to repeat, to the same coordinator 
 """
 
 import time
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
+from blake3 import blake3
 
+from splitserve.protocol.ids import MAX_REPORTED_EPOCH
 from splitserve.protocol.message import Message
 from splitserve.tensor.sampling import SamplingParams
 
@@ -41,6 +43,11 @@ class SessionRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     metadata: bytes  # Opaque to the coordinator: what a gateway needs to format the stream.
 
 
+def hash_request(request: SessionRequest) -> bytes:
+    """Identify a session. Its id can be reused, and so can its tag after a rollback of the log."""
+    return blake3(msgspec.msgpack.encode(request)).digest(16)
+
+
 # Gateway to coordinator
 
 
@@ -61,9 +68,9 @@ class GetSession(Message):
     session_id: str
     tenant: str
     subscribe: bool
-    # If this is the session's tag, a `SessionUpdate` from position 0 replaces the snapshot, so
-    # that a takeover does not send every prompt back to the gateways.
-    known_tag: int = 0
+    # If this is the session's `hash_request`, a `SessionUpdate` from position 0 replaces the
+    # snapshot, so that a takeover does not send every prompt back to the gateways.
+    known_digest: bytes = b""
     known_position: int = 0  # That update has only the log probabilities after this position.
 
 
@@ -111,6 +118,12 @@ class OutageReport(Message):
     unreachable_workers: list[str]  # Addresses. Empty if the gateway itself is cut off.
 
 
+class StaleTermReport(Message):
+    """Repeated to a coordinator that serves a term below `term`, while no other one is active."""
+
+    term: Annotated[int, msgspec.Meta(le=MAX_REPORTED_EPOCH)]
+
+
 # Coordinator to gateway
 
 
@@ -133,7 +146,6 @@ class SessionSnapshot(Message):
     cached_token_count: int  # Prompt tokens found in the prefix cache.
     finish_reason: FinishReason | None
     pause_reason: str | None
-    tag: int = 0  # Unlike the session id, it is never reused.
     # `SamplingParams.logprob_bytes` for each token. Empty unless the request subscribes.
     logprobs: bytearray = bytearray()
     # If set, the tokens end with the page of `logprobs`, and the channel is not subscribed.
@@ -221,5 +233,5 @@ class Announcement(Message):
 
 SessionCommand = OpenSession | GetSession | FinishSession | DeleteSession
 ChannelMessage = SessionCommand | Unsubscribe | ChangeWorker | ChangeGroup
-FromGateway = ChannelMessage | OutageReport
+FromGateway = ChannelMessage | OutageReport | StaleTermReport
 ToGateway = Accepted | Refused | SessionSnapshot | SessionUpdates | Announcement

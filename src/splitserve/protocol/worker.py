@@ -12,6 +12,7 @@ from typing import Annotated
 import msgspec
 import numpy as np
 
+from splitserve.protocol.ids import MAX_REPORTED_EPOCH
 from splitserve.protocol.message import Message
 from splitserve.tensor.device import KvLayout
 
@@ -43,13 +44,17 @@ class CheckLiveness(Message):
 
 
 class Hello(Message):
-    """Make this connection the control connection. Refused if `term` is older than the worker's.
-
-    The reply is `WorkerInfo`.
-    """
+    """Make this connection the control connection. The reply is `WorkerInfo` or `TermRefused`."""
 
     cluster_id: str
     term: int  # The epoch at which the coordinator was elected.
+    nonce: int = 0  # Random per election, because a log that was rolled back repeats terms.
+
+
+class TermRefused(Message):
+    """The worker has seen another coordinator reach `epoch`, which `Hello.term` must exceed."""
+
+    epoch: Annotated[int, msgspec.Meta(le=MAX_REPORTED_EPOCH)]
 
 
 class AttachScheduler(Message):
@@ -371,4 +376,4 @@ ControlMessage = (
     Configure | Step | ChainedStep | CopyBlocks | DropBlocks | FetchBlocks | Scrub | Poll
 )
 WorkerEvent = StepResult | StepRejected | Report
-FromWorker = WorkerEvent | WorkerInfo | Done | Data | ReadBlob
+FromWorker = WorkerEvent | WorkerInfo | TermRefused | Done | Data | ReadBlob

@@ -27,6 +27,7 @@ from splitserve.protocol.session import (
     SessionRequest,
     SessionSnapshot,
     SessionUpdate,
+    hash_request,
 )
 from splitserve.protocol.validation import ModelLimits, find_request_error
 from splitserve.sessions.admission.controller import AdmissionController
@@ -378,7 +379,7 @@ class SessionTable:
             self._channels.send_update(channel, update)
         else:
             fields = session.request, token_ids, session.cached_token_count
-            snapshot = SessionSnapshot(channel.number, *fields, *reasons, tag, logprobs, is_partial)
+            snapshot = SessionSnapshot(channel.number, *fields, *reasons, logprobs, is_partial)
             self._channels.send_reply(channel, snapshot)
         if subscribe and not finish_reason and not is_partial:
             self._channels.add_subscriber(channel, tag)
@@ -408,4 +409,4 @@ class SessionTable:
 
 def _is_known(command: SessionCommand, session: Session) -> TypeGuard[GetSession]:
     """Return whether the gateway has a copy of `session`, from an earlier reply."""
-    return isinstance(command, GetSession) and command.known_tag == session.tag
+    return isinstance(command, GetSession) and command.known_digest == hash_request(session.request)

@@ -44,7 +44,7 @@ class WorkerCore:
         self._empty_table = BlockTable(0, 0, change_count=1)  # Reported while there is no pool.
 
     def handle_hello(self, hello: Hello, *, has_coordinator: bool) -> bool:
-        """Accept a coordinator or raise `CommandError`.
+        """Accept a coordinator or raise `CommandError` or `StaleTermError`.
 
         Return True if the worker left another cluster. The caller then frees the device's KV pool.
         """

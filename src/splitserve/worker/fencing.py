@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from splitserve.protocol.ids import StaleTermError
 from splitserve.protocol.worker import AttachScheduler, Configure, Hello, Member, Step
 from splitserve.worker.interface import CommandError
 
@@ -30,7 +31,10 @@ class Membership:
         self._peers_by_incarnation: dict[int, Member] = {}
 
     def accept_hello(self, hello: Hello, *, has_coordinator: bool) -> bool:
-        """Return whether the worker left another cluster. Raise `CommandError` to refuse."""
+        """Return whether the worker left another cluster.
+
+        Raise `CommandError` or `StaleTermError` to refuse.
+        """
         previous = self._hello or hello
         is_other_cluster = hello.cluster_id != previous.cluster_id
         if is_other_cluster:
@@ -41,8 +45,10 @@ class Membership:
                 )
             self.set_configuration(_UNCONFIGURED)
             self.kv_pool = ""
-        elif hello.term < previous.term:
-            raise CommandError(f"term {hello.term} is older than the worker's term {previous.term}")
+        elif (hello.term, hello.nonce) != (previous.term, previous.nonce):
+            epoch = max(previous.term, self.configuration.epoch)
+            if hello.term <= epoch:
+                raise StaleTermError(epoch)
         self._hello = hello
         return is_other_cluster
 

@@ -8,6 +8,7 @@ import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 
+from splitserve.protocol.ids import StaleTermError
 from splitserve.protocol.message import Message
 from splitserve.protocol.peer import PeerMessage, ToWorker
 from splitserve.protocol.worker import (
@@ -23,6 +24,7 @@ from splitserve.protocol.worker import (
     Report,
     Scrub,
     SetKvPool,
+    TermRefused,
     WorkerEvent,
     WorkerInfo,
 )
@@ -224,6 +226,9 @@ class WorkerServer:
             execute_request = self._admit_request(connection, envelope)
         except CommandError as error:
             connection.send_error(envelope.request_id, str(error))
+            return
+        except StaleTermError as error:
+            connection.send_reply(envelope.request_id, TermRefused(error.epoch))
             return
         task = asyncio.create_task(send_reply())
         tasks.add(task)

@@ -23,6 +23,7 @@ from splitserve.protocol.session import (
     SessionSnapshot,
     SessionUpdate,
     SessionUpdates,
+    StaleTermReport,
     ToGateway,
     Unsubscribe,
 )
@@ -207,6 +208,7 @@ class CoordinatorPool:
             for exchange in list(self._exchanges.values()):
                 exchange.handle_outage(outage, is_expired=_is_hold_expired(outage, exchange.held_s))
                 exchange.held_s += elapsed_s
+            self._report_stale_terms()
         self._report_outage()
 
     def _report_outage(self) -> None:
@@ -219,6 +221,12 @@ class CoordinatorPool:
         for connection, peer in self._peers.items():
             if is_cut_off and peer.announcement.status is None:
                 connection.send_message(OutageReport(addresses))
+
+    def _report_stale_terms(self) -> None:
+        """Make a coordinator that was elected from a rolled-back log start a higher term."""
+        for connection, peer in self._peers.items():
+            if peer.announcement.status and peer.announcement.term < self._highest_term:
+                connection.send_message(StaleTermReport(self._highest_term))
 
     def _select_active(self) -> None:
         previous, previous_term = self._active, self._highest_term

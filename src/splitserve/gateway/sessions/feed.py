@@ -16,6 +16,7 @@ from splitserve.protocol.session import (
     SessionRequest,
     SessionSnapshot,
     SessionUpdate,
+    hash_request,
 )
 
 RESUBSCRIBE_DELAY_S = 0.25
@@ -64,7 +65,8 @@ class SessionFeed(Exchange):
         return bool(snapshot and not snapshot.is_partial and len(snapshot.token_ids) >= position)
 
     def build_query(self, channel: int, *, subscribe: bool) -> GetSession:
-        known = (self.snapshot.tag, len(self.snapshot.token_ids)) if self.snapshot else (0, 0)
+        snapshot = self.snapshot
+        known = (hash_request(snapshot.request), len(snapshot.token_ids)) if snapshot else (b"", 0)
         return GetSession(channel, self._session_id, self.tenant, subscribe, *known)
 
     def is_same_session(self, reply: SessionSnapshot | SessionUpdate) -> bool:

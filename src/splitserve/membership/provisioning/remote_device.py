@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Sequence
 from splitserve.errors import UserError
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.model.shard import Blob, Shard
+from splitserve.protocol.ids import StaleTermError
 from splitserve.protocol.worker import (
     AllocateBuffer,
     FreeBuffer,
@@ -13,6 +14,7 @@ from splitserve.protocol.worker import (
     LoadBlob,
     RegisterGraph,
     SetKvPool,
+    TermRefused,
     WorkerInfo,
 )
 from splitserve.rpc.connection import Connection
@@ -32,6 +34,8 @@ class RemoteDevice:
 
     async def get_info(self) -> WorkerInfo:
         info = await self._connection.send_request(self._hello)
+        if isinstance(info, TermRefused):
+            raise StaleTermError(info.epoch)  # It ends the term.
         if not isinstance(info, WorkerInfo):
             raise UserError(f"it answered Hello with {type(info).__name__}")
         if info.defect:
