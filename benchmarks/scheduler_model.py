@@ -18,12 +18,12 @@ import numpy as np
 
 from splitserve.coordinator.interface import GatewayMessage
 from splitserve.membership.cluster_state import create_cluster_record, encode_cluster_record
-from splitserve.placement.planner import BLOCK_SIZE, Placement
+from splitserve.placement.planner import Placement
 from splitserve.placement.replication import Replication
 from splitserve.placement.topology import Topology
 from splitserve.protocol.session import OpenSession, SessionRequest, SessionUpdates
 from splitserve.settings import Settings
-from splitserve.tensor.device import KvLayout
+from splitserve.tensor.device import BLOCK_SIZE, KvLayout
 from splitserve.tensor.sampling import SamplingParams
 from splitserve.worker.interface import RunResult
 from tests.simulation import world as simulation

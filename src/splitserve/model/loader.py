@@ -16,10 +16,8 @@ from splitserve.model.weights import (
     compute_packing_version,
     create_buffer,
 )
-from splitserve.tensor.device import KvLayout
+from splitserve.tensor.device import BLOCK_SIZE, KvLayout
 from splitserve.tensor.graph import Weight, encode_graph
-
-DEFAULT_BLOCK_SIZE = 256
 
 
 class Model:
@@ -49,7 +47,7 @@ class Model:
         self,
         layers: range,
         block_count: int,
-        block_size: int = DEFAULT_BLOCK_SIZE,
+        block_size: int = BLOCK_SIZE,
         *,
         include_padding: bool = True,
     ) -> Shard:

@@ -10,13 +10,13 @@ from typing import Any, NotRequired, TypedDict
 
 import numpy as np
 
-from splitserve.model.loader import DEFAULT_BLOCK_SIZE, load_model
+from splitserve.model.loader import load_model
 from splitserve.model.logprobs import LogprobFormatter, Logprobs
 from splitserve.model.request import Generation, parse_generation
 from splitserve.model.shard import Shard
 from splitserve.model.tokenizer import load_tokenizer
 from splitserve.tensor.cpu import CpuDevice
-from splitserve.tensor.device import Batch, Device
+from splitserve.tensor.device import BLOCK_SIZE, Batch, Device
 
 _PREFILL_ROW_COUNT = 256
 
@@ -43,7 +43,7 @@ class Reference:
     def __init__(self, spec: str, thread_count: int = 1) -> None:
         self._tokenizer = load_tokenizer(spec)
         model = load_model(spec)
-        block_count = -(-model.config.context_length // DEFAULT_BLOCK_SIZE)
+        block_count = -(-model.config.context_length // BLOCK_SIZE)
         layers = range(model.config.layer_count)
         shard = model.build_shard(layers, block_count, include_padding=False)
         self._device = CpuDevice(memory_limit=sys.maxsize, thread_count=thread_count)

@@ -9,8 +9,8 @@ import msgspec
 
 from splitserve.errors import UserError
 from splitserve.placement.topology import Slot, Topology
+from splitserve.tensor.device import BLOCK_SIZE
 
-BLOCK_SIZE = 256
 # Bounds the inventories and the coordinator's memory when a small model has large workers.
 MAX_BLOCK_COUNT = 16_384
 # A kernel or firmware update changes a machine's memory slightly. The remainder absorbs that,

@@ -8,6 +8,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+BLOCK_SIZE = 256  # Tokens per KV block.
+
 
 class DeviceError(Exception):
     """The device refused a call and its state is unchanged."""

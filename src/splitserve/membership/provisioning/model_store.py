@@ -8,7 +8,8 @@ from contextlib import contextmanager
 
 from splitserve.model.loader import Model
 from splitserve.model.shard import Blob, Shard
-from splitserve.placement.planner import BLOCK_SIZE, Placement, ShardSize
+from splitserve.placement.planner import Placement, ShardSize
+from splitserve.tensor.device import BLOCK_SIZE
 
 # The C allocator keeps about one freed blob per thread that has read one.
 READER_THREAD_COUNT = 4
