@@ -33,3 +33,17 @@ surrogate, which validation rejects in input.
 A list of forbidden parameters would silently ignore `temprature` and every new sampler. Unknown
 fields are errors instead. The cost is that a client with a harmless private field gets a 400 until
 the field is added to `_TRANSPORT_FIELDS`. Validating 8,000 token ids takes 0.6 ms (rough, busy host).
+
+## Typed requests
+
+Each route checked a dict by hand, with its field names in several sets. Requests are now msgspec types.
+One `msgspec.convert` of the whole body does not suffice: a null must mean the default, an unsupported
+field is accepted if its value is neutral, and the error needs the field's path, which msgspec gives only
+inside a sentence. `parse_object` therefore converts one object at a time. Only after a failure does it
+convert each field alone, and describe the expected value from the field's type.
+
+3,042 bodies, each with one field changed, were parsed by 0.1.0 and by the types. The result, or the
+error's field and code, is the same for 3,020. The other 22 have an empty or non-string `name` in a message
+of the Responses API, which is now treated like any other unsupported key. Parsing and tokenizing ten
+messages takes 0.10 to 0.13 ms of CPU, against 0.11 before; 20,000 take about 280 ms, against 210
+(rough, busy host).

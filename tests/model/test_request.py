@@ -166,6 +166,25 @@ def test_context_overflow_has_its_own_code(tokenizer, fields):
     assert (caught.value.code, caught.value.field) == ("context_length_exceeded", *fields)
 
 
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [
+        ({"temperature": 3}, "temperature must be a number from 0 to 2, got 3"),
+        ({"max_tokens": "5"}, "max_tokens must be an integer from 1 to 2147483647, got '5'"),
+        ({"prompt": None}, "prompt is required"),
+        ({"messages": [{"role": "user"}]}, "messages[0].content must be a string or a list"),
+        ({"messages": "confidential"}, "messages must be a non-empty list"),
+        ({"prompt": {"text": "confidential"}}, "prompt must be a string or a list of token ids"),
+        ({"stop": "confidential" * 30}, "stop must be a string of 1 to 256 characters or a list"),
+    ],
+)
+def test_error_states_the_expected_value_and_quotes_no_prompt(tokenizer, fields, message):
+    with pytest.raises(RequestError) as caught:
+        parse_fields(tokenizer, **fields)
+    assert caught.value.message.startswith(message)
+    assert "confid" not in caught.value.message
+
+
 def test_conflicting_token_limits_are_rejected(tokenizer):
     with pytest.raises(RequestError, match="differs from max_completion_tokens"):
         parse_fields(tokenizer, max_tokens=5, max_completion_tokens=6)

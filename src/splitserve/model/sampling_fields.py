@@ -3,64 +3,67 @@
 import re
 import reprlib
 import secrets
-from typing import Any
+from typing import Annotated
 
-from splitserve.model.request_fields import create_error, get_flag, get_integer, get_number
-from splitserve.tensor.sampling import MAX_LOGIT_BIASES, MAX_TOP_LOGPROBS, SamplingParams
+from msgspec import Meta, field
 
-# The routes differ in how they request log probabilities.
-SAMPLING_FIELDS = frozenset(SamplingParams.__struct_fields__) - {"top_logprobs"}
+from splitserve.model.request_fields import RequestBody, create_error
+from splitserve.tensor.sampling import MAX_LOGIT_BIASES, SamplingParams
 
 # A smaller temperature or top_p selects the largest logit, and could round to 0 in float32.
 _GREEDY_THRESHOLD = 1e-6
+_MIN_SEED, _MAX_SEED = -(2**63), 2**64 - 1  # Wider than a msgspec constraint can be.
 _TOKEN_ID = re.compile("0|[1-9][0-9]{0,9}")
 
-
-def parse_sampling(body: dict[str, Any], vocab_size: int, *, chat: bool) -> SamplingParams:
-    temperature = get_number(body, "temperature", 1, minimum=0, maximum=2)
-    top_p = get_number(body, "top_p", 1, minimum=0, maximum=1)
-    min_p = get_number(body, "min_p", 0, minimum=0, maximum=1)
-    top_k = get_integer(body, "top_k", 0, -1, 2**31 - 1)
-    if min(temperature, top_p) < _GREEDY_THRESHOLD:
-        temperature, top_p, min_p, top_k = 0.0, 1.0, 0.0, 0
-    return SamplingParams(
-        temperature=temperature,
-        top_p=top_p,
-        top_k=top_k if 0 < top_k < vocab_size else 0,
-        # A chosen seed is reported to the client; 53 bits are exact in every JSON parser.
-        seed=get_integer(body, "seed", secrets.randbits(53), -(2**63), 2**64 - 1),
-        min_p=min_p,
-        presence_penalty=get_number(body, "presence_penalty", 0, minimum=-2, maximum=2),
-        frequency_penalty=get_number(body, "frequency_penalty", 0, minimum=-2, maximum=2),
-        repetition_penalty=get_number(body, "repetition_penalty", 1, minimum=0.1, maximum=10),
-        logit_bias=_parse_logit_bias(body.get("logit_bias", {}), vocab_size),
-        top_logprobs=_parse_chat_logprobs(body) if chat else _parse_completion_logprobs(body),
-    )
+_Probability = Annotated[float, Meta(ge=0, le=1)]
+_Penalty = Annotated[float, Meta(ge=-2, le=2)]
+_LogitBias = Annotated[
+    dict[str, Annotated[float, Meta(ge=-100, le=100)]],
+    Meta(
+        max_length=MAX_LOGIT_BIASES,
+        description=f"an object that maps up to {MAX_LOGIT_BIASES} ids to numbers from -100 to 100",
+    ),
+]
 
 
-def _parse_logit_bias(value: object, vocab_size: int) -> tuple[tuple[int, float], ...]:
-    if not isinstance(value, dict) or len(value) > MAX_LOGIT_BIASES:
-        raise create_error("logit_bias", f"must be an object with up to {MAX_LOGIT_BIASES} entries")
-    for key, bias in value.items():
-        if not _TOKEN_ID.fullmatch(key) or int(key) >= vocab_size:
-            problem = f"keys must be token ids from 0 to {vocab_size - 1}, got {reprlib.repr(key)}"
-            raise create_error("logit_bias", problem)
-        if type(bias) not in (int, float) or not -100 <= bias <= 100:
-            problem = f"of token {key} must be a number from -100 to 100, got {reprlib.repr(bias)}"
-            raise create_error("logit_bias", problem)
-    return tuple(sorted((int(key), float(bias)) for key, bias in value.items() if bias))
+class SamplingFields(RequestBody, kw_only=True):
+    temperature: Annotated[float, Meta(ge=0, le=2)] = 1.0
+    top_p: _Probability = 1.0
+    min_p: _Probability = 0.0
+    top_k: Annotated[int, Meta(ge=-1, le=2**31 - 1)] = 0
+    # A chosen seed is reported to the client; 53 bits are exact in every JSON parser.
+    seed: int = field(default_factory=lambda: secrets.randbits(53))
+    presence_penalty: _Penalty = 0.0
+    frequency_penalty: _Penalty = 0.0
+    repetition_penalty: Annotated[float, Meta(ge=0.1, le=10)] = 1.0
+    logit_bias: _LogitBias = field(default_factory=dict)
 
-
-def _parse_chat_logprobs(body: dict[str, Any]) -> int | None:
-    top_logprobs = get_integer(body, "top_logprobs", 0, 0, MAX_TOP_LOGPROBS)
-    if get_flag(body, "logprobs"):
-        return top_logprobs
-    if top_logprobs:
-        raise create_error("top_logprobs", "requires logprobs to be true")
-    return None
-
-
-def _parse_completion_logprobs(body: dict[str, Any]) -> int | None:
-    if body.get("logprobs", False) is False:
+    def get_top_logprobs(self) -> int | None:
+        """Return the number of alternatives to report, or None for no log probabilities."""
         return None
-    return get_integer(body, "logprobs", 0, 0, MAX_TOP_LOGPROBS)
+
+    def build_sampling(self, vocab_size: int) -> SamplingParams:
+        if not _MIN_SEED <= self.seed <= _MAX_SEED:
+            raise create_error("seed", f"must be an integer from {_MIN_SEED} to {_MAX_SEED}")
+        temperature, top_p, min_p, top_k = self.temperature, self.top_p, self.min_p, self.top_k
+        if min(temperature, top_p) < _GREEDY_THRESHOLD:
+            temperature, top_p, min_p, top_k = 0.0, 1.0, 0.0, 0
+        return SamplingParams(
+            temperature=temperature,
+            top_p=top_p,
+            top_k=top_k if 0 < top_k < vocab_size else 0,
+            seed=self.seed,
+            min_p=min_p,
+            presence_penalty=self.presence_penalty,
+            frequency_penalty=self.frequency_penalty,
+            repetition_penalty=self.repetition_penalty,
+            logit_bias=self._parse_logit_bias(vocab_size),
+            top_logprobs=self.get_top_logprobs(),
+        )
+
+    def _parse_logit_bias(self, vocab_size: int) -> tuple[tuple[int, float], ...]:
+        for key in self.logit_bias:
+            if not _TOKEN_ID.fullmatch(key) or int(key) >= vocab_size:
+                problem = f"keys must be token ids from 0 to {vocab_size - 1}"
+                raise create_error("logit_bias", f"{problem}, got {reprlib.repr(key)}")
+        return tuple(sorted((int(key), bias) for key, bias in self.logit_bias.items() if bias))

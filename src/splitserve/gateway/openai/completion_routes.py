@@ -16,7 +16,6 @@ from splitserve.gateway.sessions.event_stream import EventStream
 from splitserve.gateway.sessions.ids import create_not_found_error, parse_completion_id
 from splitserve.gateway.sessions.operations import SessionClient
 from splitserve.gateway.sessions.reader import SessionReader
-from splitserve.model.request_fields import get_flag
 from splitserve.model.tokenizer import Tokenizer
 from splitserve.protocol.session import SessionRequest
 
@@ -95,7 +94,7 @@ class SessionRoutes:
 
         def parse_request() -> tuple[bool, SessionRequest]:
             body = requests.parse_body(request_scope.body)
-            return get_flag(body, "stream"), requests.parse_completion_request(
+            return requests.parse_completion_request(
                 request, body, self._tokenizer, chat=chat, context_length=context_length
             )
 

@@ -10,7 +10,7 @@ import msgspec
 
 from splitserve.gateway.errors import ApiError
 from splitserve.gateway.sessions.metadata import MessageSpan, ResponseMetadata, get_prompt_ids
-from splitserve.model.request import Message
+from splitserve.model.messages import Message
 from splitserve.model.tokenizer import Tokenizer
 from splitserve.protocol.session import SessionRequest
 

@@ -5,6 +5,7 @@ import re
 import reprlib
 import struct
 import time
+from typing import Annotated
 
 import msgspec
 from starlette.requests import Request
@@ -13,7 +14,7 @@ from splitserve.gateway.errors import ApiError, Json
 from splitserve.gateway.sessions.ids import MAX_CHOICE_COUNT, create_session_id, derive_session_id
 from splitserve.gateway.sessions.metadata import ResponseMetadata, SessionMetadata, get_metadata
 from splitserve.model.request import Generation, parse_generation
-from splitserve.model.request_fields import get_flag, get_integer
+from splitserve.model.request_fields import PartialObject, parse_object
 from splitserve.model.tokenizer import Tokenizer
 from splitserve.protocol.session import SessionRequest
 
@@ -23,6 +24,20 @@ MAX_IDEMPOTENCY_KEY_LENGTH = 255
 MAX_BRACKET_COUNT = 65536
 
 _POSITION = re.compile("[0-9]{1,10}")
+
+
+class StreamOptions(PartialObject):
+    include_usage: bool = False
+
+
+class DeliveryOptions(PartialObject):
+    """The fields of a body that say how to deliver and store the answer."""
+
+    stream: bool = False
+    stream_options: StreamOptions = msgspec.field(default_factory=StreamOptions)
+    return_token_ids: bool = False
+    store: bool = True
+    n: Annotated[int, msgspec.Meta(ge=1, le=MAX_CHOICE_COUNT)] = 1
 
 
 def parse_body(content: bytes) -> Json:
@@ -59,18 +74,21 @@ def check_model(name: object, tokenizer: Tokenizer) -> None:
 
 def parse_completion_request(
     request: Request, body: Json, tokenizer: Tokenizer, *, chat: bool, context_length: int
-) -> SessionRequest:
-    """Return the session of the first choice."""
+) -> tuple[bool, SessionRequest]:
+    """Return `stream` and the session of the first choice."""
     check_model(body.get("model", tokenizer.name), tokenizer)
+    options = parse_object(body, DeliveryOptions)
     generation = parse_generation(
         body | {"n": 1}, tokenizer, chat=chat, context_length=context_length
     )
-    return build_session_request(request, body, generation, tokenizer.name, chat=chat)
+    session = build_session_request(request, body, options, generation, tokenizer.name, chat=chat)
+    return options.stream, session
 
 
 def build_session_request(
     request: Request,
     body: Json,
+    options: DeliveryOptions,
     generation: Generation,
     model: str,
     *,
@@ -78,20 +96,17 @@ def build_session_request(
     response: ResponseMetadata | None = None,
 ) -> SessionRequest:
     tenant, idempotency_key = request.state.tenant, request.headers.get("Idempotency-Key")
-    stream_options = body.get("stream_options", {})
-    if not isinstance(stream_options, dict):
-        raise create_value_error("stream_options", "an object", stream_options)
     metadata = SessionMetadata(
         model=model,
         created=int(time.time()),
         chat=chat,
         stop=generation.stop,
-        return_token_ids=get_flag(body, "return_token_ids"),
-        include_usage=get_flag(stream_options, "stream_options.include_usage"),
+        return_token_ids=options.return_token_ids,
+        include_usage=options.stream_options.include_usage,
         body_digest=_hash_body(body) if idempotency_key else b"",
-        choice_count=get_integer(body, "n", 1, 1, MAX_CHOICE_COUNT),
+        choice_count=options.n,
         response=response,
-        store=get_flag(body, "store", default=True),
+        store=options.store,
     )
     return SessionRequest(
         session_id=_select_session_id(tenant, idempotency_key),

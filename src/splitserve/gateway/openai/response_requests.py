@@ -7,15 +7,13 @@ import msgspec
 from splitserve.gateway.errors import Json
 from splitserve.gateway.openai.conversation import compute_checksum, locate_messages
 from splitserve.gateway.sessions.metadata import ResponseMetadata
-from splitserve.model import request as fields
-from splitserve.model.request import Generation, Message, MessageSyntax
-from splitserve.model.request_fields import create_error, get_flag, require_text
+from splitserve.model.messages import BaseMessage, Message, TextPart
+from splitserve.model.request import Generation, GenerationRequest, TokenLimit, encode_messages
+from splitserve.model.request_fields import PartialObject, create_error, parse_object
 from splitserve.model.tokenizer import Tokenizer
 
 MAX_METADATA_SIZE = 128 * 1024  # Well below the size of the token log's largest record.
 
-_INPUT_SYNTAX = MessageSyntax("input", ("input_text", "output_text"), ("type", "id", "status"))
-_FIELDS = {"background", "instructions", "max_output_tokens", "previous_response_id"}
 _NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
     "include": ([], ["reasoning.encrypted_content"]),  # The output has no reasoning item.
     "reasoning": ({},),
@@ -24,30 +22,66 @@ _NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
 }
 _UserMetadata = Annotated[  # OpenAI's limits.
     dict[Annotated[str, msgspec.Meta(max_length=64)], Annotated[str, msgspec.Meta(max_length=512)]],
-    msgspec.Meta(max_length=16),
+    msgspec.Meta(max_length=16, description="an object with up to 16 strings"),
 ]
+
+
+class InputPart(TextPart):
+    TYPE_VALUES = ("input_text", "output_text")
+    DESCRIPTION = 'an object with type "input_text" or "output_text"'
+
+
+class InputMessage(BaseMessage[InputPart]):
+    IGNORED_FIELDS = frozenset({"type", "id", "status"})
+
+
+class HistoryReference(PartialObject):
+    """The field that the gateway must resolve before it can tokenize the request."""
+
+    previous_response_id: str | None = None
+
+
+class ResponseRequest(GenerationRequest, kw_only=True):
+    PROMPT_FIELD = "input"
+    NEUTRAL_VALUES = GenerationRequest.NEUTRAL_VALUES | _NEUTRAL_VALUES
+
+    input: str | Annotated[list[InputMessage], msgspec.Meta(min_length=1)]
+    instructions: str = ""
+    previous_response_id: str | None = None
+    max_output_tokens: TokenLimit | None = None
+    background: bool = False
+    store: bool = True
+    metadata: _UserMetadata = msgspec.field(default_factory=dict)
+
+    def get_token_limit(self) -> tuple[str, int | None]:
+        return "max_output_tokens", self.max_output_tokens
+
+    def list_messages(self, history: list[Message]) -> list[Message]:
+        messages = [{"role": "system", "content": self.instructions}] if self.instructions else []
+        messages += history
+        if isinstance(self.input, str):
+            return [*messages, {"role": "user", "content": self.input}]
+        return messages + [message.format_for_template() for message in self.input]
 
 
 def parse_response_request(
     body: Json, history: list[Message], tokenizer: Tokenizer, context_length: int
 ) -> tuple[Generation, ResponseMetadata]:
     """`history` is the conversation of `previous_response_id`. Raises `RequestError`."""
-    fields.check_fields(body, "input", _FIELDS, _NEUTRAL_VALUES)
-    messages = [*history, *_parse_input(body["input"])]
-    if instructions := require_text("instructions", body.get("instructions", "")):
-        messages.insert(0, {"role": "system", "content": instructions})
-    prompt = fields.encode_messages("input", messages, tokenizer)
-    generation = fields.build_generation(body, "input", prompt, tokenizer, context_length)
+    request = parse_object(body, ResponseRequest)
+    messages = request.list_messages(history)
+    prompt = encode_messages("input", messages, tokenizer)
+    generation = request.build_generation(prompt, tokenizer, context_length)
 
     metadata = ResponseMetadata(
         messages=locate_messages(messages, tokenizer.decode_tokens(prompt)),
         messages_checksum=compute_checksum(messages),
-        has_instructions=bool(instructions),
-        previous_response_id=body.get("previous_response_id"),
-        background=get_flag(body, "background"),
-        store=get_flag(body, "store", default=True),
-        max_output_tokens=body.get("max_output_tokens"),
-        user_metadata=_parse_user_metadata(body.get("metadata", {})),
+        has_instructions=bool(request.instructions),
+        previous_response_id=request.previous_response_id,
+        background=request.background,
+        store=request.store,
+        max_output_tokens=request.max_output_tokens,
+        user_metadata=request.metadata,
     )
     if metadata.background and not metadata.store:
         raise create_error("store", "must be true if background is true")
@@ -55,22 +89,3 @@ def parse_response_request(
         problem = f"needs {size} bytes of storage beside its tokens, above {MAX_METADATA_SIZE}"
         raise create_error("input", problem)
     return generation, metadata
-
-
-def _parse_input(value: object) -> list[Message]:
-    if isinstance(value, str):
-        return [{"role": "user", "content": value}]
-    messages = fields.parse_messages(value, _INPUT_SYNTAX)
-    for index, message in enumerate(messages):
-        if "name" in message:
-            field = f"input[{index}].name"
-            raise create_error(field, "is not supported", "unsupported_parameter")
-    return messages
-
-
-def _parse_user_metadata(value: object) -> dict[str, str]:
-    try:
-        user_metadata: dict[str, str] = msgspec.convert(value, _UserMetadata)
-    except msgspec.ValidationError as error:
-        raise create_error("metadata", f"is invalid: {error}") from None
-    return user_metadata

@@ -9,7 +9,7 @@ from splitserve.gateway.limits.request_scope import get_request_scope
 from splitserve.gateway.openai import requests
 from splitserve.gateway.openai.conversation import restore_messages
 from splitserve.gateway.openai.response_encoder import ResponseEncoder
-from splitserve.gateway.openai.response_requests import parse_response_request
+from splitserve.gateway.openai.response_requests import HistoryReference, parse_response_request
 from splitserve.gateway.sessions.coordinators import CoordinatorPool
 from splitserve.gateway.sessions.event_stream import EventStream
 from splitserve.gateway.sessions.ids import (
@@ -20,8 +20,8 @@ from splitserve.gateway.sessions.ids import (
 from splitserve.gateway.sessions.metadata import ResponseMetadata
 from splitserve.gateway.sessions.operations import Choice, SessionClient
 from splitserve.gateway.sessions.reader import SessionReader
-from splitserve.model.request import Message
-from splitserve.model.request_fields import get_flag, require_text
+from splitserve.model.messages import Message
+from splitserve.model.request_fields import parse_object
 from splitserve.model.tokenizer import Tokenizer
 from splitserve.protocol.session import SessionRequest
 
@@ -88,15 +88,16 @@ class ResponseRoutes:
         request_scope, tokenizer = get_request_scope(request), self._tokenizer
 
         def parse_previous_id() -> str | None:
-            body, field = requests.parse_body(request_scope.body), "previous_response_id"
+            body = requests.parse_body(request_scope.body)
             requests.check_model(body.get("model", tokenizer.name), tokenizer)
-            return require_text(field, body[field]) if field in body else None
+            return parse_object(body, HistoryReference).previous_response_id
 
         def parse_session() -> tuple[bool, SessionRequest]:
             body = requests.parse_body(request_scope.body)
             generation, metadata = parse_response_request(body, history, tokenizer, context_length)
-            return get_flag(body, "stream"), requests.build_session_request(
-                request, body, generation, tokenizer.name, chat=True, response=metadata
+            options = parse_object(body, requests.DeliveryOptions)
+            return options.stream, requests.build_session_request(
+                request, body, options, generation, tokenizer.name, chat=True, response=metadata
             )
 
         previous_id = await request_scope.run_in_thread(parse_previous_id)

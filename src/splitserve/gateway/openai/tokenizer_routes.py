@@ -1,6 +1,7 @@
 """`/tokenize` and `/detokenize`, in vLLM's format. They need no coordinator."""
 
 from collections.abc import Callable
+from typing import Any
 
 from fastapi import APIRouter, Request, Response
 
@@ -8,9 +9,37 @@ from splitserve.gateway.errors import Json, JsonResponse
 from splitserve.gateway.limits.request_scope import get_request_scope
 from splitserve.gateway.openai.requests import check_model, parse_body
 from splitserve.gateway.sessions.coordinators import CoordinatorPool
-from splitserve.model import request as fields
-from splitserve.model.request_fields import get_flag, require_text
+from splitserve.model.request import (
+    ChatMessages,
+    GenerationRequest,
+    check_token_ids,
+    encode_messages,
+)
+from splitserve.model.request_fields import RequestBody, parse_object
 from splitserve.model.tokenizer import Tokenizer
+
+
+class _TokenizerRequest(RequestBody):
+    # A client may reuse the body of a completion to count its tokens.
+    IGNORED_FIELDS = RequestBody.IGNORED_FIELDS | set(GenerationRequest.__struct_fields__)
+
+
+class _DetokenizeRequest(_TokenizerRequest):
+    tokens: list[Any]
+
+
+class _TokenizePromptRequest(_TokenizerRequest):
+    prompt: str
+    add_special_tokens: bool = True
+    return_token_strs: bool = False
+
+
+class _TokenizeChatRequest(_TokenizerRequest):
+    # The chat template adds the special tokens.
+    NEUTRAL_VALUES = RequestBody.NEUTRAL_VALUES | {"add_special_tokens": (False,)}
+
+    messages: ChatMessages
+    return_token_strs: bool = False
 
 
 class TokenizerRoutes:
@@ -40,26 +69,24 @@ class TokenizerRoutes:
         return await request_scope.run_in_thread(build_response)
 
     def _decode_body(self, body: Json) -> Json:
-        fields.check_fields(body, "tokens", set())
-        fields.check_token_ids("tokens", body["tokens"], self._tokenizer.vocab_size)
-        return {"prompt": self._tokenizer.decode_tokens(body["tokens"])}
+        token_ids = parse_object(body, _DetokenizeRequest).tokens
+        check_token_ids("tokens", token_ids, self._tokenizer.vocab_size)
+        return {"prompt": self._tokenizer.decode_tokens(token_ids)}
 
     def _encode_body(self, body: Json) -> Json:
         tokenizer = self._tokenizer
+        request: _TokenizeChatRequest | _TokenizePromptRequest
         if "messages" in body:
-            # The chat template adds the special tokens.
-            neutral_values = {"add_special_tokens": (False,)}
-            fields.check_fields(body, "messages", {"return_token_strs"}, neutral_values)
-            messages = fields.parse_messages(body["messages"])
-            token_ids = fields.encode_messages("messages", messages, tokenizer)
+            request = parse_object(body, _TokenizeChatRequest)
+            messages = [message.format_for_template() for message in request.messages]
+            token_ids = encode_messages("messages", messages, tokenizer)
         else:
-            fields.check_fields(body, "prompt", {"return_token_strs", "add_special_tokens"})
+            request = parse_object(body, _TokenizePromptRequest)
             token_ids = tokenizer.encode_text(
-                require_text("prompt", body["prompt"]),
-                add_special_tokens=get_flag(body, "add_special_tokens", default=True),
+                request.prompt, add_special_tokens=request.add_special_tokens
             )
         token_texts = None
-        if get_flag(body, "return_token_strs"):
+        if request.return_token_strs:
             texts = {token_id: tokenizer.decode_tokens([token_id]) for token_id in set(token_ids)}
             token_texts = [texts[token_id] for token_id in token_ids]
         return {"count": len(token_ids), "tokens": token_ids, "token_strs": token_texts}
