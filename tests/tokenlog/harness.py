@@ -48,6 +48,14 @@ def reserve_port(stack: contextlib.ExitStack) -> int:
     return reservation.getsockname()[1]
 
 
+def override_etcd_flags(monkeypatch, directory, flags):
+    """Put a wrapper on PATH that appends `flags` to those of the log nodes."""
+    wrapper = directory / "etcd"
+    wrapper.write_text(f'#!/bin/sh\nexec {find_etcd()} "$@" {flags}\n')
+    wrapper.chmod(0o755)
+    monkeypatch.setenv("PATH", str(directory), prepend=os.pathsep)
+
+
 class LogCluster(contextlib.ExitStack):
     """Three `splitserve log` processes with mutual TLS."""
 

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import itertools
-import os
 import random
 
 import msgspec
@@ -15,10 +14,15 @@ from splitserve.tokenlog.chunks import split_prompt
 from splitserve.tokenlog.entries import SessionDeleted, SessionFinished, TokensAppended
 from splitserve.tokenlog.etcd import EtcdError
 from splitserve.tokenlog.etcd_messages import Response
-from splitserve.tokenlog.install import find_etcd
 from splitserve.tokenlog.records import IndexRecord, Segment
 from splitserve.tokenlog.space import SpaceLedger, StoreUsage
-from tests.tokenlog.harness import LogCluster, create_entry, run_coordinator, wait_until
+from tests.tokenlog.harness import (
+    LogCluster,
+    create_entry,
+    override_etcd_flags,
+    run_coordinator,
+    wait_until,
+)
 
 QUOTA_BYTES = 8 * 2**20
 EMPTY_STORE = StoreUsage(0, QUOTA_BYTES)
@@ -26,12 +30,9 @@ EMPTY_STORE = StoreUsage(0, QUOTA_BYTES)
 
 @pytest.fixture
 async def small_cluster(tmp_path, monkeypatch):
-    wrapper = tmp_path / "etcd"
     # Automatic compaction would hide a failure of the monitor's own.
     flags = f"--quota-backend-bytes={QUOTA_BYTES} --auto-compaction-retention=0"
-    wrapper.write_text(f'#!/bin/sh\nexec {find_etcd()} "$@" {flags}\n')
-    wrapper.chmod(0o755)
-    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+    override_etcd_flags(monkeypatch, tmp_path, flags)
     monkeypatch.setattr(etcd_space, "MIN_RECOVERY_INTERVAL_S", 0.5)
     with LogCluster(tmp_path) as cluster:
         await cluster.wait_until_healthy()

@@ -181,8 +181,13 @@ class CoordinatorServer:
             self._tokenizer_fingerprint,
             self._config.topology.context_length,
             self._get_status(),
-            self._term.describe_startup_problem() if self._term else None,
+            self._describe_startup_problem(),
         )
+
+    def _describe_startup_problem(self) -> str | None:
+        if self._log_space.is_out_of_space:
+            return f"waiting, because {OUT_OF_SPACE}"
+        return self._term.describe_startup_problem() if self._term else None
 
     async def _send_announcements(self) -> None:
         while True:

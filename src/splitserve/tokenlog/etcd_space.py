@@ -32,7 +32,10 @@ USAGE_INTERVAL_S = 0.5
 QUOTA_INTERVAL_S = 10.0
 MAINTENANCE_TIMEOUT_S = 300.0
 MIN_RECOVERY_INTERVAL_S = 5.0
-OUT_OF_SPACE = "the token log is full (etcd's NOSPACE alarm is raised) and is being defragmented"
+OUT_OF_SPACE = (
+    "the token log is full (etcd's NOSPACE alarm) and is being defragmented; if that frees no "
+    "space, raise etcd's --quota-backend-bytes"
+)
 
 # Before version 3.6, etcd reports its quota only as a metric.
 _QUOTA_PATTERN = re.compile(rb"^etcd_server_quota_backend_bytes ([1-9][\d.e+]*)$", re.MULTILINE)
@@ -82,7 +85,7 @@ class EtcdSpaceMonitor:
             await asyncio.sleep(USAGE_INTERVAL_S)
             if not self.is_out_of_space:
                 continue
-            logger.warning("%s: %s", OUT_OF_SPACE, self.usage)
+            logger.warning("%s (%s)", OUT_OF_SPACE, self.usage)
             start_time = time.monotonic()
             try:
                 await self._reclaim_space(client)
