@@ -4,11 +4,13 @@ import asyncio
 import contextlib
 import json
 import socket
+import tracemalloc
 
 import pytest
 
 from splitserve.gateway.http import connection, listener
 from splitserve.gateway.limits import request_scope
+from splitserve.gateway.limits.work_queue import WorkQueue
 from splitserve.rpc.tls import create_credentials
 from tests.gateway.fake_coordinator import compute_tokens
 from tests.gateway.harness import SEED, build_headers, read_error
@@ -152,6 +154,27 @@ async def test_few_connections_may_buffer_a_large_header(harness, send_bytes, mo
     assert await read_until_closed(first_reader) == b""
     writer.write(b"\r\n\r\n")
     assert b" 200 " in await reader.readline()
+
+
+async def test_queued_request_without_a_key_holds_no_input(harness, send_bytes, monkeypatch):
+    url, start, waiters = harness.start_gateway(api_keys=["b"]), asyncio.Event(), []
+
+    async def wait_for_start(work_queue):
+        waiters.append(work_queue)
+        await start.wait()
+
+    monkeypatch.setattr(WorkQueue, "wait_for_start", wait_for_start)
+    request = POST + b"a: %b\r\nContent-Length: 99999\r\n\r\n%b" % (b"x" * 45_000, bytes(45_000))
+    tracemalloc.start()
+    try:
+        readers = [(await send_bytes(url, request))[0] for _ in range(50)]
+        await wait_until(lambda: len(waiters) == 50)
+        allocated_size, _ = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+        start.set()
+    assert allocated_size < 50 * 45_000
+    assert b" 401 " in await readers[0].readline()
 
 
 async def test_one_key_cannot_take_every_request(harness, monkeypatch):

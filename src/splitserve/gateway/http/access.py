@@ -15,6 +15,7 @@ from starlette.requests import Request
 from starlette.types import ASGIApp, Receive, Scope, Send
 
 from splitserve.gateway.errors import ApiError
+from splitserve.gateway.http.connection import get_connection
 from splitserve.gateway.limits.work_queue import WorkQueue
 from splitserve.gateway.monitoring.dashboard_routes import STATIC_FILES
 from splitserve.rpc.address import is_loopback
@@ -44,6 +45,8 @@ class AccessMiddleware:
             tenant = self._authenticate_request(scope["path"], request.headers)
         except ApiError as error:
             app = error.build_response()
+        if tenant is None:
+            get_connection(request).discard_request()
         request.state.start_time = time.monotonic()
         request.state.tenant, request.state.work_queue = tenant, self._work_queues[tenant]
         await self._work_queues[tenant].wait_for_start()

@@ -9,7 +9,7 @@ import sys
 import termios
 import time
 from collections.abc import Iterator
-from typing import Protocol
+from typing import Protocol, cast
 
 import uvicorn
 from starlette.requests import Request
@@ -29,6 +29,7 @@ LINGER_TIMEOUT_S = 5.0
 DISCARD_INTERVAL_S = 0.005
 ACKNOWLEDGEMENT_POLL_INTERVALS_S = (0.002, 0.5)  # The first and the longest.
 
+_MAX_ROUTE_LENGTH = 256
 _PARSE_BLOCK_SIZE = 16 * 1024
 _HEADER_OVERHEAD_SIZE = 128  # The memory of a parsed header's objects.
 
@@ -52,6 +53,7 @@ class HttpConnection(HttpToolsProtocol):
         self._owner = owner
         self._header_size = 0
         self._is_in_body = False
+        self._is_body_discarded = False
         self._is_pipelined = False
         self._is_closed = False
         self._was_acknowledged_at_eof = False
@@ -69,6 +71,12 @@ class HttpConnection(HttpToolsProtocol):
         finally:
             self._scope_count -= 1
             self._owner.set_evictable(self, is_evictable=not self._scope_count)
+
+    def discard_request(self) -> None:
+        """Free the current request's headers and body, and ignore the rest of its body."""
+        self._is_body_discarded = self._is_in_body
+        self.cycle.body = bytearray()
+        self._release_headers()
 
     def abort(self) -> None:
         self._owner.remove_connection(self)
@@ -103,8 +111,7 @@ class HttpConnection(HttpToolsProtocol):
     # asyncio.Protocol
 
     def data_received(self, data: bytes | memoryview) -> None:
-        is_lingering = self._is_in_body and self.cycle.response_complete
-        if self._is_pipelined or is_lingering:
+        if self._is_pipelined or self._is_body_discarded:
             self.flow.pause_reading()  # Discarded bytes have no other backpressure.
             self.loop.call_later(DISCARD_INTERVAL_S, self._resume_reading)
         for start in range(0, len(data), _PARSE_BLOCK_SIZE):
@@ -116,7 +123,9 @@ class HttpConnection(HttpToolsProtocol):
             if self._header_size > MAX_HEADER_SIZE:
                 message = f"headers and chunk framing exceed the limit of {MAX_HEADER_SIZE} bytes"
                 self._close_with_error(ApiError(431, "headers_too_large", message))
-        if self._header_size > LARGE_HEADER_SIZE and (is_lingering or not self._is_in_body):
+        if self._header_size > LARGE_HEADER_SIZE and (
+            self._is_body_discarded or not self._is_in_body
+        ):
             self._owner.record_large_header(self)
 
     def eof_received(self) -> None:
@@ -158,11 +167,13 @@ class HttpConnection(HttpToolsProtocol):
 
     def on_body(self, body: bytes) -> None:
         self._header_size -= len(body)
-        super().on_body(body)
+        if not self._is_body_discarded:
+            super().on_body(body)
 
     def on_message_complete(self) -> None:
         super().on_message_complete()
-        self._header_size, self._is_in_body = 0, False
+        self._header_size = 0
+        self._is_in_body = self._is_body_discarded = False
         if self.cycle.response_complete:
             self._read_deadline = time.monotonic() + IDLE_TIMEOUT_S
             self._release_headers()
@@ -174,8 +185,7 @@ class HttpConnection(HttpToolsProtocol):
         self._unset_keepalive_if_required()  # Any byte cancels that timer, even a blank line.
         timeout_s = LINGER_TIMEOUT_S if self._is_in_body else IDLE_TIMEOUT_S
         self._read_deadline = time.monotonic() + timeout_s
-        self.cycle.body = bytearray()
-        self._release_headers()
+        self.discard_request()
 
     def send_400_response(self, msg: str) -> None:
         if not self._is_pipelined:
@@ -187,8 +197,9 @@ class HttpConnection(HttpToolsProtocol):
         """uvicorn keeps the last request until the connection is garbage-collected."""
         if self.scope:
             self.headers.clear()
+            cast(list[object], self.scope["headers"]).clear()  # Starlette puts a copy there.
             self.url = self.scope["raw_path"] = self.scope["query_string"] = b""
-            self.scope["path"] = ""
+            self.scope["path"] = self.scope.get("path", "")[:_MAX_ROUTE_LENGTH]
 
     def _resume_reading(self) -> None:
         if not self._is_closed and not self.transport.is_closing():
