@@ -89,6 +89,7 @@ class DeleteSession(Message):
     channel: int
     session_id: str
     tenant: str
+    keeps_cache: bool = False  # Delays the erasure of its KV, for the conversation's next turn.
 
 
 class Unsubscribe(Message):

@@ -6,6 +6,7 @@ empty, and loads each session when its gateway subscribes again.
 
 import logging
 from array import array
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -42,6 +43,7 @@ logger = logging.getLogger(__name__)
 
 DETACH_TIMEOUT_S = 1.0  # A session stays loaded this long without a subscriber.
 PAUSE_TIMEOUT_S = 3.0  # An answer that waits this long for KV or capacity is reported as paused.
+CACHE_RETENTION_S = 300.0  # For `DeleteSession.keeps_cache`. A takeover erases such KV at once.
 QUEUE_FULL = "the session queue is full"
 
 # Reserves the log's space for a new session without I/O, or returns why there is none.
@@ -94,6 +96,7 @@ class SessionTable:
         # Requests for sessions that are being loaded or deleted.
         self._held_requests: dict[str, list[Channel]] = {}
         self._deferred_ids: list[str] = []  # New sessions that are held during a new outage.
+        self._delayed_erasures: deque[tuple[float, int]] = deque()  # Due times and tags.
 
     @property
     def loading_count(self) -> int:
@@ -154,6 +157,9 @@ class SessionTable:
         for session in list(self._sessions_by_tag.values()):
             if session.state is not SessionState.DELETED:
                 self._sweep_session(session)
+        while self._delayed_erasures and self._delayed_erasures[0][0] <= self._clock.now:
+            _, tag = self._delayed_erasures.popleft()
+            self._admission.erase_tags([tag])
         deferred_ids, self._deferred_ids = self._deferred_ids, []
         for session_id in deferred_ids:
             self._release_requests(session_id)
@@ -198,7 +204,7 @@ class SessionTable:
             message = f"session {session_id} does not exist"
             self._channels.send_refusal(channel, "session_not_found", message)
         elif isinstance(command, DeleteSession):
-            self._delete_session(channel, session)
+            self._delete_session(channel, session, keeps_cache=command.keeps_cache)
         elif isinstance(command, FinishSession):
             self._finish_session(session, command.reason)
             self._queue_reply(channel, session, subscribe=False)
@@ -250,7 +256,7 @@ class SessionTable:
         self._admission.submit_session(session, has_priority=has_priority)
         self._queue_reply(channel, session, subscribe=True)
 
-    def _delete_session(self, channel: Channel, session: Session) -> None:
+    def _delete_session(self, channel: Channel, session: Session, *, keeps_cache: bool) -> None:
         tag, session_id = session.tag, session.request.session_id
 
         def complete_deletion() -> None:
@@ -258,7 +264,10 @@ class SessionTable:
                 message = f"session {session_id} was deleted"
                 self._channels.send_refusal(subscriber, "session_not_found", message)
             self._remove_session(session)
-            self._admission.erase_tags([tag])
+            if keeps_cache:
+                self._delayed_erasures.append((self._clock.now + CACHE_RETENTION_S, tag))
+            else:
+                self._admission.erase_tags([tag])
             self._channels.send_reply(channel, Accepted(channel.number))
             self._release_requests(session_id)
 

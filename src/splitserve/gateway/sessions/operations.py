@@ -178,7 +178,10 @@ class SessionClient:
 
     async def _delete_with_retries(self, request: Request, session_ids: Sequence[str]) -> None:
         while True:
-            commands = [self._send_command(request, id_, DeleteSession) for id_ in session_ids]
+            commands = [
+                self._send_command(request, id_, DeleteSession, keeps_cache=True)
+                for id_ in session_ids
+            ]
             replies = (command.wait_for_reply() for command in commands)
             results = await asyncio.gather(*replies, return_exceptions=True)
             if not any(isinstance(result, ApiError) and result.is_retryable for result in results):
