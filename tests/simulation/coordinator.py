@@ -9,7 +9,14 @@ from splitserve.clock import TICK_INTERVAL_S
 from splitserve.coordinator import interface as events
 from splitserve.coordinator.core import CoordinatorCore
 from splitserve.coordinator.schedulers.client import GroupFailedError
+from splitserve.membership import effects
 from splitserve.membership.cluster_state import decode_cluster_record
+from splitserve.membership.events import (
+    KvPoolReady,
+    WeightsReady,
+    WorkerConnected,
+    WorkerDisconnected,
+)
 from splitserve.protocol.ids import StaleTermError
 from splitserve.protocol.worker import Hello
 from splitserve.sessions.effects import LoadSession, LoadTags, SendToGateway
@@ -58,7 +65,6 @@ class SimulatedCoordinator(Process):
             self.term,
             VOCAB_SIZE,
             world.settings,
-            self,
             self.reserve_log_space,
             self.engine.now,
         )
@@ -89,7 +95,7 @@ class SimulatedCoordinator(Process):
         worker_id = connection.worker.worker_id
         if self._connections.get(worker_id) is connection:
             self._connections[worker_id] = None
-            self.dispatch_event(events.WorkerDisconnected(worker_id, "connection reset"))
+            self.dispatch_event(WorkerDisconnected(worker_id, "connection reset"))
 
     def receive_group_message(self, group, message, hops):
         if self.groups.get(group.index) is group:
@@ -117,7 +123,7 @@ class SimulatedCoordinator(Process):
                 previous.reset()
             self._connections[worker_id] = DeviceConnection(self, worker)
             self.world.device_connections[worker] = self._connections[worker_id]
-            self.dispatch_event(events.WorkerConnected(worker_id, worker.incarnation, 1))
+            self.dispatch_event(WorkerConnected(worker_id, worker.incarnation, 1))
 
     def _start_commit(self):
         def commit_entries(entries):
@@ -156,11 +162,18 @@ class SimulatedCoordinator(Process):
                 self.load_session(session_id)
             case LoadTags(tags):
                 self.load_tags(tags)
+            case effects.SetEpoch():
+                pass  # Workers identify the coordinator by its connection.
+            case effects.ConnectWorker(worker_id, address):
+                self.connect_worker(worker_id, address)
+            case effects.ReleaseWorker(worker_id, erase):
+                self.release_worker(worker_id, erase)
+            case effects.ProvisionWorker(worker_id, slot, sources):
+                self.provision_worker(worker_id, slot, sources)
+            case effects.FreeWorkerMemory(worker_id):
+                self.free_worker_memory(worker_id)
             case _:
                 assert_never(effect)
-
-    def set_epoch(self, epoch):
-        """Workers identify the coordinator by its connection, so frames need no stamp here."""
 
     def connect_worker(self, worker_id, address):
         previous, self._connections[worker_id] = self._connections.get(worker_id), None
@@ -187,9 +200,9 @@ class SimulatedCoordinator(Process):
                         worker,
                         self,
                         report_progress,
-                        events.KvPoolReady(worker_id, handle, "graph"),
+                        KvPoolReady(worker_id, handle, "graph"),
                     )
-                    arguments = worker, self, report_progress, events.WeightsReady(worker_id)
+                    arguments = worker, self, report_progress, WeightsReady(worker_id)
                     worker.call_later(self.world.rng.uniform(0, 0.2), send, *arguments)
 
         def report_progress(event):

@@ -21,8 +21,9 @@ def evict_busy_workers(seed):
     membership = world.leader.core.membership
     for _ in range(10):
         world.engine.run_for(world.rng.uniform(0.1, 0.4))
-        worker = world.rng.choice([w for w in membership.workers.values() if w.member_slot])
-        membership._evict_worker(worker, worker.member_slot, "the test chose it")
+        worker = world.rng.choice([w for w in membership.workers.values() if w.record.is_member])
+        membership._evict_replica(membership.find_replica(worker), "the test chose it")
+        world.leader.core._route_membership_effects()
         world.leader.dispatch_event(Tick())
     world.check_recovery()
 

@@ -93,8 +93,9 @@ def test_two_copies_outvote_a_worker_that_always_miscomputes(seed):
     worker = world.rng.choice(world.workers[: world.placement.topology.slot_count])
     worker.device.__class__ = MiscomputingDevice
     world.engine.run_for(3)
-    workers = world.leader.core.membership.workers
-    assert [index for index, item in workers.items() if item.defect] == [worker.worker_id]
+    membership = world.leader.core.membership
+    convicted_ids = [i for i, item in membership.workers.items() if membership.get_defect(item)]
+    assert convicted_ids == [worker.worker_id]
     assert any(client.token_count for client in world.clients)
     world.kill_worker(worker.worker_id, downtime_s=0.1)
     world.engine.run_for(0.2)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from splitserve.coordinator.interface import WeightsReady
+from splitserve.membership.events import WeightsReady
 from splitserve.placement.replication import Replication
 from splitserve.protocol.worker import Configure
 from tests.simulation.test_permanent_faults import measure_token_rate, start_world

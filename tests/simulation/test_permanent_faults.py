@@ -1,6 +1,6 @@
 """Faults that never end, of a worker that still answers polls."""
 
-from splitserve.coordinator.interface import WeightsReady, WorkerDisconnected
+from splitserve.membership.events import WeightsReady, WorkerDisconnected
 from splitserve.tensor.device import DeviceError
 from splitserve.worker.interface import RunResult
 from tests.simulation.scenarios import SINGLE_FAULT_STALL_S

@@ -45,7 +45,9 @@ def test_verification_withholds_wrong_tokens_and_fences_the_worker(seed):
     world.workers[worker_id].device.damage_kv()
     world.engine.run_for(3)
     assert core.get_status().counters["disputed_tokens"] > 0
-    assert [i for i, worker in core.membership.workers.items() if worker.defect] == [worker_id]
+    assert [
+        i for i, worker in core.membership.workers.items() if core.membership.get_defect(worker)
+    ] == [worker_id]
     world.kill_worker(worker_id, downtime_s=0.1)
     world.engine.run_for(0.2)
     world.check_recovery()

@@ -10,8 +10,20 @@ from splitserve.coordinator import interface as events
 from splitserve.coordinator.schedulers.client import GroupFailedError, GroupHandle, GroupTable
 from splitserve.coordinator.status import describe_cluster
 from splitserve.errors import UserError
-from splitserve.membership.administration import change_group, change_worker
 from splitserve.membership.cluster_state import ClusterRecord
+from splitserve.membership.effects import (
+    AddGroup,
+    CommitEpoch,
+    EndTerm,
+    RemoveGroup,
+    SendToScheduler,
+)
+from splitserve.membership.events import (
+    EpochCommitted,
+    GroupReported,
+    MembershipEvent,
+    ReconcileDue,
+)
 from splitserve.membership.membership import Membership
 from splitserve.protocol import scheduler as group_messages
 from splitserve.protocol.session import (
@@ -27,6 +39,7 @@ from splitserve.sessions.manager import SessionManager
 from splitserve.sessions.table import ReserveLogSpace
 from splitserve.settings import Settings
 from splitserve.tokenlog.commit_queue import CommitQueue
+from splitserve.tokenlog.entries import EpochAdvanced
 
 RECONCILE_INTERVAL_S = 0.1
 
@@ -40,15 +53,14 @@ class CoordinatorCore:
         term: int,
         vocab_size: int,
         settings: Settings,
-        effects: events.Effects,
         reserve_log_space: ReserveLogSpace,
         monotonic_s: float,
     ) -> None:
         clock = self._clock = Clock(monotonic_s)
         commits = self._commits = CommitQueue(clock)
-        self._has_credentials = settings.has_credentials
         self._reconcile_timer = IntervalTimer(clock, RECONCILE_INTERVAL_S)
-        self._change_replies: list[SendToGateway] = []
+        self._effects: list[events.Effect] = []
+        self._change_replies: dict[int, SendToGateway] = {}  # By the epoch that they wait for.
         self.sessions = SessionManager(
             term,
             record.placement,
@@ -60,7 +72,8 @@ class CoordinatorCore:
             clock,
         )
         self.groups = GroupTable(record, vocab_size, settings, clock, self.sessions)
-        self.membership = Membership(record, term, self.groups, settings, commits, clock, effects)
+        self.membership = Membership(record, term, settings, clock)
+        self._route_membership_effects()
 
     def handle_event(self, event: events.Event, monotonic_s: float) -> list[events.Effect]:
         """Return the effects that the caller must execute before it passes the next event.
@@ -73,11 +86,11 @@ class CoordinatorCore:
         return self._take_effects()
 
     def get_status(self) -> ClusterStatus:
-        return describe_cluster(self.membership, self.sessions, self._commits)
+        statuses = [group.status for group in self.groups.values()]
+        return describe_cluster(self.membership, self.sessions, statuses, self._commits)
 
     def _take_effects(self) -> list[events.Effect]:
-        effects: list[events.Effect] = [*self._change_replies]
-        self._change_replies.clear()
+        effects, self._effects = self._effects, []
         if entries := self._commits.take_entries():
             effects.append(events.AppendEntries(entries))
         for effect in self.sessions.take_effects():
@@ -106,34 +119,26 @@ class CoordinatorCore:
                 self.sessions.handle_loaded_tags(tags, tagged_sessions)
             case events.SessionsExpired(tags):
                 self.sessions.handle_expired_tags(tags)
-            case events.WorkerConnected():
-                self.membership.handle_connection(event)
-            case events.WorkerDisconnected():
-                self.membership.handle_disconnection(event)
-            case events.KvPoolReady():
-                self.membership.handle_kv_pool(event)
-            case events.WeightsProgress(worker_id, missing_bytes):
-                self.membership.handle_progress(worker_id, missing_bytes)
-            case events.WeightsReady(worker_id):
-                self.membership.handle_weights(worker_id)
             case events.GroupExited(index):
                 raise GroupFailedError(f"the process of group {index} has exited")
+            case _:
+                self._notify_membership(event)
 
     def _handle_tick(self) -> None:
         if self._reconcile_timer.restart_if_due():
             self.groups.check_processes()
             self.groups.broadcast_command(group_messages.RenewLease(self._commits.lease_s))
-            self.membership.reconcile_slots()
+            self._reconcile_membership()
         self.sessions.handle_tick()
 
     def _handle_group_message(self, group: GroupHandle, message: group_messages.GroupEvent) -> None:
         if isinstance(message, group_messages.WorkerDefect):
-            self.membership.handle_defect(group.index, message)
+            self._notify_membership(GroupReported(group.index, message))
             return
         self.sessions.handle_group_message(group.index, message)
         if isinstance(message, group_messages.GroupStatus):
             group.record_status(message)
-            self.membership.epochs.append_proposals()
+            self._notify_membership(GroupReported(group.index, message))
 
     def _handle_gateway_message(self, gateway_id: int, message: ChannelMessage) -> None:
         if isinstance(message, ChangeWorker | ChangeGroup):
@@ -142,15 +147,47 @@ class CoordinatorCore:
             self.sessions.handle_command(gateway_id, message)
 
     def _handle_change(self, gateway_id: int, change: ChangeWorker | ChangeGroup) -> None:
-        def send_reply(reply: Accepted | Refused) -> None:
-            self._change_replies.append(SendToGateway(gateway_id, reply))
-
         try:
             if isinstance(change, ChangeWorker):
-                change_worker(self.membership, change, has_credentials=self._has_credentials)
+                epoch = self.membership.change_worker(change)
             else:
-                change_group(self.membership, change)
+                serving = [g.index for g in self.sessions.groups.values() if g.is_serving]
+                epoch = self.membership.change_group(change, serving)
         except UserError as error:
-            send_reply(Refused(change.channel, "invalid_request", str(error)))
+            refusal = Refused(change.channel, "invalid_request", str(error))
+            self._effects.append(SendToGateway(gateway_id, refusal))
         else:
-            self.membership.epochs.run_after_commit(partial(send_reply, Accepted(change.channel)))
+            self._change_replies[epoch] = SendToGateway(gateway_id, Accepted(change.channel))
+            self._route_membership_effects()
+
+    def _reconcile_membership(self) -> None:
+        groups = self.sessions.groups.values()
+        idle_groups = [group.index for group in groups if group.capacity.is_idle]
+        is_generating = any(group.is_serving and group.capacity.session_count for group in groups)
+        self._notify_membership(ReconcileDue(idle_groups, is_generating))
+
+    def _handle_epoch_commit(self, epoch: int) -> None:
+        self._notify_membership(EpochCommitted(epoch))
+        if reply := self._change_replies.pop(epoch, None):
+            self._effects.append(reply)
+
+    def _notify_membership(self, event: MembershipEvent) -> None:
+        self.membership.handle_event(event)
+        self._route_membership_effects()
+
+    def _route_membership_effects(self) -> None:
+        for effect in self.membership.take_effects():
+            match effect:
+                case SendToScheduler(index, command):
+                    self.groups[index].send_command(command)
+                case CommitEpoch(epoch, cluster_state):
+                    on_commit = partial(self._handle_epoch_commit, epoch)
+                    self._commits.append_entry(EpochAdvanced(epoch, cluster_state), on_commit)
+                case AddGroup(index, epoch):
+                    self.groups.start_group(index, epoch)
+                case RemoveGroup(index):
+                    self.groups.stop_group(index)
+                case EndTerm(reason):
+                    raise GroupFailedError(reason)
+                case _:
+                    self._effects.append(effect)

@@ -2,9 +2,9 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from typing import Protocol
 
-from splitserve.placement.topology import Slot
+from splitserve.membership.effects import WorkerEffect
+from splitserve.membership.events import WorkerEvent
 from splitserve.protocol.scheduler import CommandBatch, GroupEvent, StartGroup
 from splitserve.protocol.session import ChannelMessage
 from splitserve.sessions.effects import LoadSession, LoadTags, SendToGateway
@@ -14,38 +14,6 @@ from splitserve.tokenlog.entries import LogEntry, StoredSession
 @dataclass(slots=True)
 class Tick:
     """Due every `TICK_INTERVAL_S`."""
-
-
-@dataclass(slots=True)
-class WorkerConnected:
-    worker_id: int
-    incarnation: int
-    memory_limit: int
-
-
-@dataclass(slots=True)
-class WorkerDisconnected:
-    worker_id: int
-    reason: str
-    is_refused: bool = False  # The worker is reachable but unfit to serve.
-
-
-@dataclass(slots=True)
-class KvPoolReady:
-    worker_id: int
-    handle: str
-    graph: str  # The digest that the shard's graph will have.
-
-
-@dataclass(slots=True)
-class WeightsProgress:
-    worker_id: int
-    missing_bytes: int
-
-
-@dataclass(slots=True)
-class WeightsReady:
-    worker_id: int
 
 
 @dataclass(slots=True)
@@ -96,11 +64,7 @@ class SessionsExpired:
 
 Event = (
     Tick
-    | WorkerConnected
-    | WorkerDisconnected
-    | KvPoolReady
-    | WeightsProgress
-    | WeightsReady
+    | WorkerEvent
     | GroupMessage
     | GroupExited
     | GatewayMessage
@@ -146,28 +110,5 @@ Effect = (
     | AppendEntries
     | LoadSession
     | LoadTags
+    | WorkerEffect
 )
-
-
-class Effects(Protocol):
-    """No method blocks, fails or calls back into the core. Outcomes arrive later, as events."""
-
-    def set_epoch(self, epoch: int) -> None:
-        """Stamp later frames with `epoch`."""
-
-    def connect_worker(self, worker_id: int, address: str) -> None:
-        """Keep a connection to the worker, closing the present one without an event."""
-
-    def release_worker(self, worker_id: int, *, erase: bool) -> None:
-        """Stop connecting to the worker. With `erase`, first free its memory if it is reachable."""
-
-    def provision_worker(
-        self, worker_id: int, slot: Slot | None, sources: list[tuple[str, ...]]
-    ) -> None:
-        """Load a slot's shard, raising `KvPoolReady` and then `WeightsReady`.
-
-        For None, stage every shard on the worker's disk. A disconnection or another call ends it.
-        """
-
-    def free_worker_memory(self, worker_id: int) -> None:
-        """Erase the KV and the loaded weights of a worker that stays connected."""

@@ -4,7 +4,6 @@ import asyncio
 import logging
 import time
 from collections.abc import Sequence
-from typing import assert_never
 
 from splitserve.clock import TICK_INTERVAL_S
 from splitserve.coordinator import interface as events
@@ -14,8 +13,7 @@ from splitserve.coordinator.core import CoordinatorCore
 from splitserve.coordinator.gateway_server import GatewayServer
 from splitserve.coordinator.schedulers.process_pool import GroupProcess, GroupProcessPool
 from splitserve.membership.provisioning.model_store import ModelStore
-from splitserve.membership.provisioning.worker_client import ClientContext, WorkerClient
-from splitserve.placement.topology import Slot
+from splitserve.membership.provisioning.worker_client import ClientContext, WorkerClients
 from splitserve.protocol.ids import StaleTermError
 from splitserve.protocol.scheduler import GroupEvent, StartGroup
 from splitserve.protocol.session import SessionRequest
@@ -42,6 +40,7 @@ class Term:
     """Executes the core's effects, and implements the log's `LogListener`."""
 
     _context: ClientContext
+    _workers: WorkerClients
 
     def __init__(
         self,
@@ -66,7 +65,6 @@ class Term:
         self._endpoint = endpoint
         self._pool = pool
         self._groups: dict[int, GroupProcess] = {}
-        self._workers: dict[int, WorkerClient] = {}
         self._requested_session_ids: list[str] = []
         self._loaded_at = 0.0
         self._elected_at, self._start_cpu_s = time.monotonic(), time.process_time()
@@ -76,7 +74,7 @@ class Term:
         """Serve until the leadership is lost or the core fails. Raises an `ExceptionGroup`."""
         config, store, leadership = self._config, self._store, self._leadership
         hello = Hello(leadership.cluster_id, leadership.epoch, leadership.record.nonce)
-        self.set_epoch(leadership.epoch)
+        self._endpoint.epoch = leadership.epoch
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._run_log())
             record = await prepare_cluster_record(
@@ -91,13 +89,13 @@ class Term:
             self._context = ClientContext(
                 self._endpoint, hello, store, shards, tasks, self.dispatch_event
             )
+            self._workers = WorkerClients(self._context)
             vocab_size = store.model.config.vocab_size
             self.core = CoordinatorCore(
                 record,
                 leadership.epoch,
                 vocab_size,
                 config.settings,
-                self,
                 self._reserve_log_space,
                 time.monotonic(),
             )
@@ -174,30 +172,7 @@ class Term:
             case LoadTags(tags):
                 self._load_tags(tags)
             case _:
-                assert_never(effect)
-
-    def set_epoch(self, epoch: int) -> None:
-        self._endpoint.epoch = epoch
-
-    def connect_worker(self, worker_id: int, address: str) -> None:
-        if previous := self._workers.get(worker_id):
-            previous.close()
-        self._workers[worker_id] = WorkerClient(worker_id, address, self._context)
-
-    def release_worker(self, worker_id: int, *, erase: bool) -> None:
-        client = self._workers.pop(worker_id)
-        if erase:
-            client.release_worker()
-        else:
-            client.close()
-
-    def provision_worker(
-        self, worker_id: int, slot: Slot | None, sources: list[tuple[str, ...]]
-    ) -> None:
-        self._workers[worker_id].provision_worker(slot, sources)
-
-    def free_worker_memory(self, worker_id: int) -> None:
-        self._workers[worker_id].free_memory()
+                self._workers.execute_effect(effect)
 
     def _start_group(self, start: StartGroup) -> None:
         def dispatch_message(message: GroupEvent | None) -> None:
@@ -260,7 +235,7 @@ class Term:
                 "%d sessions loading, %d queued, %d assigned, %d started; %d commits",
                 elapsed_s,
                 time.process_time() - self._start_cpu_s,
-                sum(worker.has_weights for worker in core.membership.workers.values()),
+                sum(replica.has_weights for replica in core.membership.list_replicas()),
                 sum(group.is_adopted for group in sessions.groups.values()),
                 sessions.table.loading_count,
                 admission.queued_count,

@@ -8,6 +8,7 @@ import msgspec
 from splitserve.errors import check_format_version
 from splitserve.placement.planner import Placement, ShardSize, list_slots
 from splitserve.placement.topology import GroupMode, Slot, Topology
+from splitserve.protocol.scheduler import WorkerDefect
 
 FORMAT_VERSION = 2
 
@@ -60,6 +61,25 @@ class ClusterRecord(msgspec.Struct):
 
     def list_addresses(self) -> list[str]:
         return [worker.address for worker in self.workers if worker.mode != "removed"]
+
+    def add_worker(self, name: str, address: str) -> int:
+        """Add a spare and return its id, which is that of a removed worker with the same name."""
+        for worker_id, removed in enumerate(self.workers):
+            if removed.name == name:
+                history = removed.configured_addresses  # Or an unchanged --rpc would move it back.
+                self.workers[worker_id] = WorkerRecord(name, address, configured_addresses=history)
+                return worker_id
+        self.workers.append(WorkerRecord(name, address))
+        return len(self.workers) - 1
+
+    def set_group_mode(self, index: int, mode: GroupMode) -> None:
+        """Change the mode of a group, or add the group with the next free `index`."""
+        self.group_modes[index : index + 1] = [mode]
+
+    def add_defect(self, group: int, report: WorkerDefect) -> None:
+        self.defects[report.incarnation] = report.defect
+        known_generation = self.min_generations.get(group, 0)
+        self.min_generations[group] = max(known_generation, report.min_valid_generation)
 
     def merge_addresses(self, addresses: Mapping[str, str]) -> None:
         """Apply a coordinator's `--rpc`. Workers with unknown names become spares."""

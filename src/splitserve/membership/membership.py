@@ -1,171 +1,105 @@
-"""Which worker holds which slot: eviction, readmission, spares and planned work.
+"""Decides which worker hosts which replica: eviction, readmission, spares and planned work.
 
-A worker is fenced at once, but admitted only after the new epoch is committed. Rerouting depends
-on neither.
+A slot is the position of one replica in a group, and a member is a worker that fills one. A worker
+is fenced at once, but provisioned for a slot only after the epoch that admits it is committed.
+Rerouting around a failure is the scheduler's job, and depends on neither.
+
+A term continues with the stored members, incarnations and join epochs, so an election changes no
+worker's configuration.
 """
 
 import logging
-from collections.abc import Iterable
-
-from msgspec.structs import replace
+from collections.abc import Collection
 
 from splitserve.clock import TAKEOVER_GRACE_S, Clock
-from splitserve.coordinator.interface import (
-    Effects,
-    KvPoolReady,
-    WorkerConnected,
-    WorkerDisconnected,
-)
-from splitserve.coordinator.schedulers.client import GroupFailedError, GroupTable
-from splitserve.membership.cluster_state import ClusterRecord
+from splitserve.errors import UserError
+from splitserve.membership import effects, events
+from splitserve.membership.cluster_state import ClusterRecord, WorkerMode
 from splitserve.membership.epochs import Epochs
+from splitserve.membership.group import Group
 from splitserve.membership.provisioning.blob_sources import list_blob_sources
-from splitserve.membership.worker_state import Worker, build_configurations
+from splitserve.membership.replica import Replica, ReplicaState
+from splitserve.membership.timeouts import MembershipTimeouts
+from splitserve.membership.worker import Worker, WorkerState
 from splitserve.placement.topology import Slot
 from splitserve.protocol.ids import generate_ids
-from splitserve.protocol.scheduler import (
-    Health,
-    RemoveReplica,
-    ReplicaStatus,
-    UpdateReplica,
-    WorkerDefect,
-)
-from splitserve.protocol.worker import AttachScheduler
+from splitserve.protocol.scheduler import GroupStatus, Health, ReplicaStatus, WorkerDefect
+from splitserve.protocol.session import ChangeGroup, ChangeWorker
+from splitserve.rpc.address import format_address, parse_address
+from splitserve.rpc.tls import require_credentials
 from splitserve.settings import Settings
-from splitserve.tokenlog.commit_queue import CommitQueue
 
 logger = logging.getLogger(__name__)
 
-# These durations are in eviction timeouts.
-SUBSTITUTION_TIMEOUTS = 1 / 15  # Until a spare joins a shard whose copies are all down.
-LAST_COPY_TIMEOUTS = 4  # Until that spare replaces the copy that has the shard's KV.
-CRASH_LOOP_TIMEOUTS = 4  # The window in which a second restart counts as a crash loop.
-PROGRESS_TIMEOUTS = 4  # Until a spare replaces a member that neither loads a blob nor is healthy.
-FALLBACK_TIMEOUTS = 1 / 3  # Until a worker that does not answer is tried at its other address.
-# A drained worker learns of no deletions, so it keeps its KV only for the time of a short reboot.
-DRAINED_KV_TIMEOUTS = 4
+_MODES: dict[str, WorkerMode] = {"add": "active", "drain": "draining", "remove": "removing"}
 
 
 class Membership:
-    def __init__(
-        self,
-        record: ClusterRecord,
-        term: int,
-        groups: GroupTable,
-        settings: Settings,
-        commits: CommitQueue,
-        clock: Clock,
-        effects: Effects,
-    ) -> None:
+    """Owns the cluster record during one term. It does no I/O: `take_effects` has its output."""
+
+    def __init__(self, record: ClusterRecord, term: int, settings: Settings, clock: Clock) -> None:
+        self._effects: list[effects.Effect] = [effects.SetEpoch(term)]
         self.record = record
-        self.groups = groups
         self.workers: dict[int, Worker] = {}
-        self.epochs = Epochs(record, term, commits, self._enter_epoch)
+        self.epochs = Epochs(record, term, self._effects)
+        self._groups: dict[int, Group] = {}  # Those that have a scheduler.
         self._term = term
-        self._eviction_timeout_s = settings.eviction_timeout_s
-        self._streams_kv = settings.replication.streams_kv
+        self._settings = settings
+        self._timeouts = MembershipTimeouts(settings.eviction_timeout_s)
         self._clock = clock
-        self._effects = effects
-        self._versions = generate_ids(term)
-        self._busy_at = 0.0
-        effects.set_epoch(term)
-        groups.start_missing_groups(term)
+        self._configuration_versions = generate_ids(term)
+        self._generating_at = 0.0
+        self._final_epoch: int | None = None  # Its placement needs a new term.
+        self._start_missing_groups(term)
         for worker_id, worker_record in enumerate(record.workers):
-            worker_record.join_epoch = worker_record.join_epoch or term
             if worker_record.mode != "removed":
-                self.add_worker(worker_id)
-        self.epochs.propose_epoch()
+                worker = self._add_worker(worker_id)
+                if worker_record.is_member and worker_record.slot:
+                    self._add_replica(worker, worker_record.slot, worker_record.join_epoch or term)
+        self.epochs.propose_epoch()  # The coordinator's flags may have changed the record.
 
-    def handle_connection(self, event: WorkerConnected) -> None:
-        worker = self.workers[event.worker_id]
-        aliases = [w for w in self.workers.values() if w.record.incarnation == event.incarnation]
-        if aliases and worker not in aliases and not worker.record.is_member:
-            logger.warning(
-                "%s is the same process as %s", worker.record.name, aliases[0].record.name
-            )
-            if aliases[0].disconnection:
-                aliases[0].record.fallback_address = worker.dialed_address
-            self._remove_worker(worker, erase=False)
-            return
-        record = worker.record
-        has_restarted = record.incarnation not in (0, event.incarnation)
-        has_moved = record.address != worker.dialed_address
-        has_changed = has_moved or record.incarnation != event.incarnation
-        record.incarnation, worker.memory_limit = event.incarnation, event.memory_limit
-        worker.defect = self.record.defects.get(event.incarnation)
-        if has_moved:
-            logger.info("%s has moved to %s", record.name, worker.dialed_address)
-            record.address, record.fallback_address = worker.dialed_address, None
-        if has_restarted:
-            worker.has_stalled = False
-        slot = worker.member_slot
-        if slot and (shortfall := self.describe_memory_shortfall(worker)):
-            self._evict_worker(worker, slot, shortfall)
-        elif slot and has_restarted:
-            self._handle_restart(worker, slot)
-        elif slot and worker.defect:  # A new placement has given it a slot.
-            self._evict_worker(worker, slot, worker.defect)
-        elif has_moved or (slot and has_changed):
-            self.epochs.propose_epoch()
-        worker.disconnection = None
-        if worker.record.is_member:  # As every worker is after a takeover, so scan no others.
-            self._provision_workers([worker])
-        else:
-            self.reconcile_slots()
+    def handle_event(self, event: events.MembershipEvent) -> None:
+        match event:
+            case events.GroupReported(index, GroupStatus() as status):
+                self._groups[index].record_status(status)
+                self.epochs.release_proposals()
+            case events.GroupReported(index, WorkerDefect() as report):
+                self._convict_worker(index, report)
+            case events.ReconcileDue(idle_groups, is_generating):
+                self._remove_drained_groups(idle_groups)
+                self._reconcile_workers()
+                self._shrink_kv_pools(is_generating=is_generating)
+            case events.EpochCommitted(epoch):
+                self._enter_epoch(epoch)
+            case events.WorkerConnected():
+                self._handle_connection(event)
+            case events.WorkerDisconnected():
+                self._handle_disconnection(event)
+            case events.KvPoolReady() | events.WeightsProgress() | events.WeightsReady():
+                self._handle_provisioning(event)
 
-    def handle_disconnection(self, event: WorkerDisconnected) -> None:
-        worker = self.workers[event.worker_id]
-        if worker.disconnection is None or (event.is_refused and event != worker.disconnection):
-            state = "refused" if event.is_refused else "disconnected"
-            logger.warning("%s is %s: %s", worker.record.name, state, event.reason)
-        if worker.pool and (slot := worker.member_slot):
-            self.groups[slot.group].send_command(RemoveReplica(worker.worker_id, is_fenced=False))
-        if worker.disconnection is None:
-            worker.dialed_at = self._clock.now
-        worker.was_refused |= event.is_refused
-        worker.disconnection = event
-        worker.reset_provisioning()
+    def take_effects(self) -> list[effects.Effect]:
+        """Return the effects that have accumulated since the last call."""
+        taken = self._effects.copy()
+        self._effects.clear()
+        return taken
 
-    def handle_defect(self, group: int, report: WorkerDefect) -> None:
-        generations = self.record.min_generations
-        generations[group] = max(generations.get(group, 0), report.min_valid_generation)
-        self.record.defects[report.incarnation] = report.defect
-        worker = self.workers.get(report.worker_id)
-        if worker and worker.record.incarnation == report.incarnation:
-            worker.defect = report.defect
-            if slot := worker.member_slot:
-                self._evict_worker(worker, slot, report.defect)
-                return
-        self.epochs.propose_epoch()
+    # Queries
 
-    def handle_kv_pool(self, pool: KvPoolReady) -> None:
-        worker = self.workers[pool.worker_id]
-        if worker.is_provisioning and (slot := worker.member_slot):
-            worker.pool, worker.pool_ready_at = pool, self._clock.now
-            self._configure_group(slot.group)
+    def list_replicas(self) -> list[Replica]:
+        return [replica for group in self._groups.values() for replica in group.replicas.values()]
 
-    def handle_progress(self, worker_id: int, missing_bytes: int) -> None:
-        worker = self.workers[worker_id]
-        if missing_bytes < worker.missing_weight_bytes:
-            worker.stalled_s = 0.0
-        worker.missing_weight_bytes = missing_bytes
+    def find_replica(self, worker: Worker) -> Replica | None:
+        slot = worker.record.slot
+        return self._groups[slot.group].replicas.get(worker.worker_id) if slot else None
 
-    def handle_weights(self, worker_id: int) -> None:
-        worker = self.workers[worker_id]
-        if worker.pool:
-            worker.was_refused, worker.has_weights = False, True
-            worker.stalled_s = 0.0
-            self.publish_role(worker)
+    def get_replica_status(self, replica: Replica) -> ReplicaStatus:
+        """Return what the replica's scheduler last reported about it."""
+        return self._groups[replica.slot.group].get_status(replica)
 
-    def get_replica(self, worker: Worker) -> ReplicaStatus:
-        """Return what the worker's group last reported about it."""
-        slot = worker.member_slot
-        return self.groups[slot.group].get_replica(worker.worker_id) if slot else ReplicaStatus()
-
-    def is_reachable(self, worker: Worker) -> bool:
-        if worker.disconnection:
-            return not worker.memory_limit and self._clock.now < TAKEOVER_GRACE_S
-        return self.get_replica(worker).is_reachable
+    def get_defect(self, worker: Worker) -> str | None:
+        """Return why the worker's present incarnation was convicted, if it was."""
+        return self.record.defects.get(worker.record.incarnation)
 
     def describe_memory_shortfall(self, worker: Worker) -> str | None:
         """Return why the worker's memory is too small for its slot, if it is."""
@@ -177,293 +111,398 @@ class Membership:
             f"{self.record.placement.required_bytes[slot.shard] / 1e6:,.1f} MB"
         )
 
-    def add_worker(self, worker_id: int) -> None:
-        record = self.record.workers[worker_id]
-        worker = Worker(worker_id, record, record.address)
-        self.workers[worker_id] = worker
-        self._connect_worker(worker, "it has not answered yet")
+    def is_reachable(self, worker: Worker) -> bool:
+        if not worker.is_connected:
+            return worker.state is WorkerState.CONNECTING and self._clock.now < TAKEOVER_GRACE_S
+        replica = self.find_replica(worker)
+        return replica is None or self.get_replica_status(replica).is_reachable
 
-    def publish_role(self, worker: Worker) -> None:
-        if (slot := worker.member_slot) and worker.pool and worker.configuration:
-            update = UpdateReplica(
-                worker.worker_id,
-                worker.record.name,
-                worker.record.address,
-                slot,
-                worker.record.join_epoch,
-                AttachScheduler(self._term, worker.record.incarnation, worker.pool.handle),
-                worker.configuration,
-                worker.has_weights,
-                is_draining=worker.record.mode != "active",
+    # An operator's changes
+
+    def change_worker(self, change: ChangeWorker) -> int:
+        """Add, drain or remove a worker. Return the epoch of the change, or raise `UserError`."""
+        address = change.address and self._validate_address(change.name, change.address)
+        worker = next((w for w in self.workers.values() if w.name == change.name), None)
+        if worker:
+            if address and address != worker.record.address:
+                raise UserError(f"{change.name} is at {worker.record.address}: remove it first")
+        elif change.action == "add" and address:
+            worker = self._add_worker(self.record.add_worker(change.name, address))
+        else:
+            raise UserError(f"there is no worker named {change.name}; adding one takes an address")
+        worker.set_mode(_MODES[change.action])
+        if replica := self.find_replica(worker):
+            self._groups[replica.slot.group].publish_replica(replica)
+        return self.epochs.propose_epoch()
+
+    def change_group(self, change: ChangeGroup, serving_groups: Collection[int]) -> int:
+        """Add or drain a group. Return the epoch of the change, or raise `UserError`."""
+        index, modes = change.index, self.record.group_modes
+        is_present = index in self.record.list_groups()
+        if change.action == "add":
+            if not 0 <= index <= len(modes):
+                raise UserError(
+                    f"the group index is {index}, but the next free one is {len(modes)}"
+                )
+            if not is_present:
+                self._check_spare_count()
+            self.record.set_group_mode(index, "active")
+        elif is_present:
+            if not any(other != index and modes[other] == "active" for other in serving_groups):
+                raise UserError(f"group {index} cannot drain, because no other group is serving")
+            self.record.set_group_mode(index, "draining")
+        elif not 0 <= index < len(modes):
+            raise UserError(f"there is no group {index}")
+        epoch = self.epochs.propose_epoch()
+        self._start_missing_groups(epoch)
+        return epoch
+
+    def _validate_address(self, name: str, text: str) -> str:
+        """Return the normalized address, if the worker `name` may have it."""
+        host, port = parse_address(text)
+        address = format_address(host, port)
+        if not self._settings.has_credentials:
+            require_credentials(host, None)
+        for other in self.workers.values():
+            if other.record.address == address and other.name != name:
+                raise UserError(f"address {address} belongs to {other.name}")
+        return address
+
+    def _check_spare_count(self) -> None:
+        placement = self.record.placement
+        required_count = placement.topology.shard_count * placement.topology.copy_count
+        spare_count = sum(
+            self._is_available(worker)
+            and not worker.record.slot
+            and worker.memory_limit >= min(placement.required_bytes)
+            for worker in self.workers.values()
+        )
+        if spare_count < required_count:
+            raise UserError(
+                f"a group needs {required_count} spare workers, but {spare_count} are usable; "
+                "add more with `splitserve workers add`"
             )
-            self.groups[slot.group].send_command(update)
 
-    def reconcile_slots(self) -> None:
-        # Just after a takeover, a group looks idle because its sessions are still being loaded.
-        for index, group in self.groups.items() if self._clock.now > TAKEOVER_GRACE_S else ():
-            if self.record.group_modes[index] == "draining" and group.view.capacity.is_idle:
-                self._remove_group(index)
-        for worker in list(self.workers.values()):
-            if slot := worker.member_slot:
-                self._review_member(worker, slot)
-            elif worker.record.mode == "removing":
-                self._remove_worker(worker, erase=True)
-        holders: dict[Slot, list[Worker]] = {slot: [] for slot in self.record.list_slots()}
-        for worker in self.workers.values():
-            self._try_other_address(worker)
-            if worker.record.mode == "active" and (slot := worker.member_slot):
-                holders[slot].append(worker)
-        for slot, members in holders.items():
-            if len(members) > 1:
-                self._fence_surplus_holder(slot, members)
-            elif (not members or self._needs_substitute(members[0], slot)) and (
-                candidate := self._find_candidate(slot)
-            ):
-                self._admit_worker(candidate, slot)
-        self._shrink_kv_pools()
-        self._provision_workers(self.workers.values())
+    # Events
 
-    def _handle_restart(self, worker: Worker, slot: Slot) -> None:
-        now = self._clock.now
-        is_looping = now - worker.restarted_at < CRASH_LOOP_TIMEOUTS * self._eviction_timeout_s
-        worker.restarted_at = now
-        substitutes = [w for w in self._list_holders(slot) if w.is_substitute and w is not worker]
-        self._evict_worker(worker, slot, "it restarted")
-        if substitutes and not is_looping and worker.record.mode == "active":
+    def _handle_connection(self, event: events.WorkerConnected) -> None:
+        worker = self.workers[event.worker_id]
+        record = worker.record
+        is_new_process = record.incarnation != event.incarnation
+        if is_new_process and not record.is_member and self._remove_if_alias(worker, event):
+            return
+        if has_moved := record.address != worker.dialed_address:
+            logger.info("%s has moved to %s", worker.name, worker.dialed_address)
+        has_restarted = worker.handle_connection(event)
+        replica = self.find_replica(worker)
+        problem = self.describe_memory_shortfall(worker) or self.get_defect(worker)
+        if replica and problem:
+            self._evict_replica(replica, problem)
+        elif replica and has_restarted:
+            self._handle_restart(replica)
+        elif has_moved or (replica and is_new_process):
+            self.epochs.propose_epoch()
+        if record.is_member:  # As every worker is after a takeover, so scan no others.
+            self._provision_worker(worker)
+        else:
+            self._reconcile_workers()
+
+    def _remove_if_alias(self, worker: Worker, event: events.WorkerConnected) -> bool:
+        """Remove `worker` and return True if its process is known under another name."""
+        for known in self.workers.values():
+            if known.record.incarnation == event.incarnation:
+                logger.warning("%s is the same process as %s", worker.name, known.name)
+                if not known.is_connected:
+                    known.set_fallback_address(worker.dialed_address)
+                self._remove_worker(worker, erase=False)
+                return True
+        return False
+
+    def _handle_restart(self, replica: Replica) -> None:
+        worker, slot = replica.worker, replica.slot
+        group = self._groups[slot.group]
+        is_looping = worker.restart_interval_s < self._timeouts.crash_loop_s
+        others = [other for other in group.list_slot_replicas(slot) if other is not replica]
+        substitute = next((other for other in others if other.is_substitute), None)
+        self._evict_replica(replica, "it restarted")
+        if substitute and not is_looping and worker.is_active:
             # Its KV checkpoint saves the substitute from recomputing every context.
-            self._admit_worker(worker, slot)
-            worker.is_substitute, substitutes[0].is_substitute = False, True
-        elif is_looping and not self._list_holders(slot) and (spare := self._find_candidate(slot)):
+            self._admit_worker(worker, slot).set_substitute(False)
+            substitute.set_substitute(True)
+        elif is_looping and not others and (spare := self._find_candidate(slot, excluded=worker)):
             self._admit_worker(spare, slot)
 
-    def _try_other_address(self, worker: Worker) -> None:
-        record = worker.record
-        is_due = self._clock.now - worker.dialed_at > FALLBACK_TIMEOUTS * self._eviction_timeout_s
-        if record.fallback_address and worker.disconnection and is_due:
-            is_primary = worker.dialed_address == record.address
-            worker.dialed_address = record.fallback_address if is_primary else record.address
-            self._connect_worker(worker, worker.disconnection.reason)
+    def _handle_disconnection(self, event: events.WorkerDisconnected) -> None:
+        worker = self.workers[event.worker_id]
+        if worker.is_connected or (
+            event.is_refused and event.reason != worker.disconnection_reason
+        ):
+            state = "refused" if event.is_refused else "disconnected"
+            logger.warning("%s is %s: %s", worker.name, state, event.reason)
+        worker.handle_disconnection(event)
+        if replica := self.find_replica(worker):
+            group = self._groups[replica.slot.group]
+            group.disconnect_replica(replica, is_refused=event.is_refused)
 
-    def _needs_substitute(self, holder: Worker, slot: Slot) -> bool:
-        """Return whether every copy of the slot's shard is down."""
-        deadline = self._clock.now - SUBSTITUTION_TIMEOUTS * self._eviction_timeout_s
+    def _handle_provisioning(
+        self, event: events.KvPoolReady | events.WeightsProgress | events.WeightsReady
+    ) -> None:
+        """Advance a replica. The event is ignored if it stems from one that was fenced since."""
+        replica = self.find_replica(self.workers[event.worker_id])
+        if replica is None:
+            return
+        group = self._groups[replica.slot.group]
+        match event:
+            case events.KvPoolReady() if replica.state is ReplicaState.ALLOCATING:
+                replica.start_loading(event)
+                self._configure_group(group)
+            case events.WeightsProgress() if replica.state is ReplicaState.LOADING:
+                replica.record_progress(event.missing_bytes)
+            case events.WeightsReady() if replica.state is ReplicaState.LOADING:
+                replica.finish_loading()
+                group.publish_replica(replica)
 
-        def is_down(worker: Worker) -> bool:
-            # Until a connected worker has its pool, its group cannot tell that it is alive.
-            is_observed = worker.disconnection or (worker.pool and worker.pool_ready_at < deadline)
-            return bool(is_observed) and worker.alive_at < deadline
+    def _convict_worker(self, group_index: int, report: WorkerDefect) -> None:
+        self.record.add_defect(group_index, report)
+        worker = self.workers.get(report.worker_id)
+        replica = self.find_replica(worker) if worker else None
+        if replica and replica.worker.record.incarnation == report.incarnation:
+            self._evict_replica(replica, report.defect)
+        else:
+            self.epochs.propose_epoch()
 
-        return (
-            self._clock.now > TAKEOVER_GRACE_S
-            and is_down(holder)
-            and all(map(is_down, self._list_copies(slot)))
+    def _enter_epoch(self, epoch: int) -> None:
+        self.epochs.record_commit(epoch)
+        if epoch == self._final_epoch:
+            reason = f"the KV pools shrink to {self.record.placement.block_count} blocks"
+            self._effects.append(effects.EndTerm(reason))
+            return
+        self._effects.append(effects.SetEpoch(epoch))
+        if epoch == self.epochs.proposed:  # No proposal waits for a scheduler.
+            for index in self._groups.keys() - self.record.list_groups():
+                del self._groups[index]
+                self._effects.append(effects.RemoveGroup(index))
+        self._reconcile_workers()
+
+    # Reconciliation
+
+    def _reconcile_workers(self) -> None:
+        """Fence the replicas that should leave, fill vacant slots and provision idle workers."""
+        for worker in list(self.workers.values()):
+            if replica := self.find_replica(worker):
+                self._reconcile_replica(replica)
+            elif worker.record.mode == "removing":
+                self._remove_worker(worker, erase=True)
+        for slot in self.record.list_slots():
+            self._reconcile_slot(slot)
+        for worker in self.workers.values():
+            if worker.switch_address_after(self._timeouts.fallback_s):
+                self._connect_worker(worker)
+            self._provision_worker(worker)
+
+    def _reconcile_replica(self, replica: Replica) -> None:
+        group = self._groups[replica.slot.group]
+        status = group.get_status(replica)
+        replica.observe_status(status, self.epochs.committed)
+        if not group.is_status_current:
+            return
+        if not replica.worker.is_active and self._is_drained(replica):
+            logger.info("%s is drained", replica.worker.name)
+            self._fence_replica(replica)
+        elif status.health == Health.DOWN:
+            if self._should_evict_down_replica(replica):
+                self._evict_unresponsive(replica, f"it was down for {replica.down_s:.0f} s")
+        elif self._should_replace_stalled_replica(replica):
+            replica.worker.mark_stalled()
+            self._evict_unresponsive(replica, f"it made no progress for {replica.stalled_s:.0f} s")
+
+    def _is_drained(self, replica: Replica) -> bool:
+        group, slot = self._groups[replica.slot.group], replica.slot
+        is_replaced = any(other.worker.is_active for other in group.list_slot_replicas(slot))
+        return group.can_drain(replica) and (is_replaced or not self._find_candidate(slot))
+
+    def _should_evict_down_replica(self, replica: Replica) -> bool:
+        group, slot = self._groups[replica.slot.group], replica.slot
+        if replica.down_s > self._timeouts.eviction_s and group.is_redundant(replica):
+            return True
+        if replica.down_s <= self._timeouts.last_replica_s:
+            return False
+        return len(group.list_slot_replicas(slot)) > 1 or self._find_candidate(slot) is not None
+
+    def _should_replace_stalled_replica(self, replica: Replica) -> bool:
+        if replica.stalled_s < self._timeouts.progress_s:
+            return False
+        group, slot = self._groups[replica.slot.group], replica.slot
+        is_covered = any(map(group.is_in_sync, group.list_shard_replicas(slot.shard)))
+        if group.get_status(replica).is_serving and not is_covered:
+            return False
+        spare = self._find_candidate(slot)
+        # If the spare has stalled too, the cause is elsewhere, and swapping would undo progress.
+        return spare is not None and not spare.has_stalled
+
+    def _reconcile_slot(self, slot: Slot) -> None:
+        group = self._groups[slot.group]
+        replicas = [r for r in group.list_slot_replicas(slot) if r.worker.is_active]
+        if len(replicas) > 1:
+            if surplus := group.find_surplus_replica(replicas):
+                logger.info("%s becomes a spare", surplus.worker.name)
+                self._fence_replica(surplus)
+            return
+        needs_worker = not replicas or self._is_shard_down(group, slot.shard)
+        if needs_worker and (candidate := self._find_candidate(slot)):
+            self._admit_worker(candidate, slot)
+
+    def _is_shard_down(self, group: Group, shard: int) -> bool:
+        return self._clock.now > TAKEOVER_GRACE_S and all(
+            replica.is_down_for(self._timeouts.substitution_s)
+            for replica in group.list_shard_replicas(shard)
         )
 
-    def _shrink_kv_pools(self) -> None:
+    def _provision_worker(self, worker: Worker) -> None:
+        """Give an idle worker the command for its role."""
+        if worker.state is not WorkerState.IDLE or worker.record.join_epoch > self.epochs.committed:
+            return
+        worker_id = worker.worker_id
+        is_kv_expired = self._clock.now - worker.served_at > self._timeouts.drained_kv_s
+        if replica := self.find_replica(worker):
+            worker.start_hosting()
+            replica.start_allocating()
+            sources = list_blob_sources(self.record, worker_id)
+            self._effects.append(effects.ProvisionWorker(worker_id, replica.slot, sources))
+        elif self._is_available(worker):
+            worker.start_staging()
+            sources = list_blob_sources(self.record, worker_id)
+            self._effects.append(effects.ProvisionWorker(worker_id, None, sources))
+        elif is_kv_expired and not self.get_defect(worker):
+            worker.start_erasing()
+            self._effects.append(effects.FreeWorkerMemory(worker_id))
+
+    def _remove_drained_groups(self, idle_groups: Collection[int]) -> None:
+        if self._clock.now <= TAKEOVER_GRACE_S:
+            return  # A group looks idle while its sessions are still being loaded.
+        for index in idle_groups:
+            if self.record.group_modes[index] == "draining":
+                self._remove_group(self._groups[index])
+
+    def _shrink_kv_pools(self, *, is_generating: bool) -> None:
         """Fit the pools to workers that lost memory and that no spare has replaced.
 
         That discards all KV, so it waits until no session has run for an eviction timeout.
         """
-        if any(g.view.is_serving and g.view.capacity.session_count for g in self.groups.values()):
-            self._busy_at = self._clock.now
-        if self._clock.now - self._busy_at < max(self._eviction_timeout_s, TAKEOVER_GRACE_S):
+        if is_generating:
+            self._generating_at = self._clock.now
+        idle_s = self._clock.now - self._generating_at
+        if idle_s < max(self._timeouts.eviction_s, TAKEOVER_GRACE_S) or self._final_epoch:
             return
         placement = self.record.placement
         for worker in self.workers.values():
-            if worker.is_available and (slot := worker.record.slot):
+            if self._is_available(worker) and (slot := worker.record.slot):
                 placement = placement.shrink_to_fit(slot.shard, worker.memory_limit)
-        if placement is self.record.placement:
-            return
+        if placement is not self.record.placement:
+            self.record.placement = placement
+            self._final_epoch = self.epochs.propose_epoch()
 
-        def end_term() -> None:
-            raise GroupFailedError(f"the KV pools shrink to {placement.block_count} blocks")
-
-        self.record.placement = placement
-        self.epochs.propose_epoch()
-        self.epochs.run_after_commit(end_term)
-
-    def _provision_workers(self, workers: Iterable[Worker]) -> None:
-        kv_deadline = self._clock.now - DRAINED_KV_TIMEOUTS * self._eviction_timeout_s
-        for worker in workers:
-            is_ready = (
-                worker.disconnection is None and worker.record.join_epoch <= self.epochs.committed
-            )
-            has_role = worker.record.is_member or worker.is_available
-            if not is_ready or worker.is_provisioning:
-                continue
-            if has_role:
-                worker.is_provisioning = True
-                sources = list_blob_sources(self.record, worker.worker_id)
-                self._effects.provision_worker(worker.worker_id, worker.member_slot, sources)
-            elif not worker.defect and worker.alive_at < kv_deadline:
-                worker.is_provisioning = True
-                self._effects.free_worker_memory(worker.worker_id)
-
-    def _connect_worker(self, worker: Worker, reason: str) -> None:
-        worker.disconnection = WorkerDisconnected(worker.worker_id, reason)
-        worker.dialed_at = self._clock.now
-        self._effects.connect_worker(worker.worker_id, worker.dialed_address)
-
-    def _remove_worker(self, worker: Worker, *, erase: bool) -> None:
-        logger.info("%s is removed", worker.record.name)
-        worker.record.mode, worker.record.slot = "removed", None
-        del self.workers[worker.worker_id]
-        self._effects.release_worker(worker.worker_id, erase=erase)
-        self.epochs.propose_epoch()
-
-    def _review_member(self, worker: Worker, slot: Slot) -> None:
-        replica = self.get_replica(worker)
-        is_down = replica.health == Health.DOWN
-        elapsed_s, worker.reviewed_at = self._clock.now - worker.reviewed_at, self._clock.now
-        if replica.is_serving and replica.health == Health.HEALTHY:
-            worker.stalled_s = max(worker.stalled_s - elapsed_s, 0.0)
-        elif not is_down:
-            worker.stalled_s += elapsed_s
-        if not (is_down or worker.was_refused) or worker.record.join_epoch > self.epochs.committed:
-            worker.alive_at = self._clock.now
-        if not self.groups[slot.group].is_status_current:
-            return  # The status may count on a copy that has just been removed.
-        down_s = self._clock.now - worker.alive_at
-        if worker.record.mode != "active" and self._can_drain(worker, slot):
-            logger.info("%s is drained", worker.record.name)
-            self._fence_worker(worker, slot)
-        elif is_down and down_s > self._eviction_timeout_s:
-            is_given_up = down_s > LAST_COPY_TIMEOUTS * self._eviction_timeout_s
-            is_replaceable = len(self._list_holders(slot)) > 1 or self._find_candidate(slot)
-            if self._is_redundant(worker, slot) or (is_given_up and is_replaceable):
-                self._evict_worker(worker, slot, f"it was down for {down_s:.0f} s")
-                if worker.disconnection is None:
-                    self._connect_worker(worker, "it was evicted")
-        elif not is_down:
-            self._replace_if_stalled(worker, slot)
-
-    def _replace_if_stalled(self, worker: Worker, slot: Slot) -> None:
-        stalled_s = worker.stalled_s
-        if stalled_s < PROGRESS_TIMEOUTS * self._eviction_timeout_s:
-            return
-        is_needed = self.get_replica(worker).is_serving and not any(
-            self.get_replica(copy).is_protecting for copy in self._list_copies(slot)
-        )
-        spare = self._find_candidate(slot)
-        # If the spare has stalled too, the cause is elsewhere, and swapping would undo progress.
-        if spare and not spare.has_stalled and not is_needed:
-            worker.has_stalled = True
-            self._evict_worker(worker, slot, f"it made no progress for {stalled_s:.0f} s")
-            self._connect_worker(worker, "it was evicted")
-
-    def _list_holders(self, slot: Slot) -> list[Worker]:
-        return [worker for worker in self.workers.values() if worker.member_slot == slot]
-
-    def _has_memory(self, worker: Worker, slot: Slot) -> bool:
-        return worker.memory_limit >= self.record.placement.required_bytes[slot.shard]
-
-    def _list_copies(self, slot: Slot) -> list[Worker]:
-        return [
-            worker
-            for worker in self.workers.values()
-            if (other := worker.member_slot)
-            and (other.group, other.shard) == (slot.group, slot.shard)
-        ]
-
-    def _is_redundant(self, worker: Worker, slot: Slot) -> bool:
-        has_server = any(self.get_replica(copy).is_serving for copy in self._list_copies(slot))
-        return has_server and not self.get_replica(worker).has_exclusive_kv
-
-    def _fence_surplus_holder(self, slot: Slot, holders: list[Worker]) -> None:
-        """Release the substitute once the slot's own worker is complete again."""
-        *others, surplus = sorted(holders, key=lambda w: (w.is_substitute, w.record.join_epoch))
-        # After a takeover neither is known to be the substitute, so either may have the only KV.
-        is_dispensable = surplus.is_substitute or self.get_replica(surplus).is_protecting
-        is_complete = any(self.get_replica(other).is_protecting for other in others)
-        if self.groups[slot.group].is_status_current and is_dispensable and is_complete:
-            logger.info("%s becomes a spare", surplus.record.name)
-            self._fence_worker(surplus, slot)
-
-    def _can_drain(self, worker: Worker, slot: Slot) -> bool:
-        remaining = [copy for copy in self._list_copies(slot) if copy.record.mode == "active"]
-        is_replaced = any(copy.member_slot == slot for copy in remaining)
-        return (
-            bool(remaining)
-            and (is_replaced or not self._find_candidate(slot))
-            and all(self.get_replica(copy).is_protecting for copy in remaining)
-            and not self.get_replica(worker).is_used
-        )
-
-    def _remove_group(self, index: int) -> None:
-        logger.info("group %d is drained, and its workers become spares", index)
-        group = self.groups[index]
-        self.record.group_modes[index] = "removed"
-        for worker in self.workers.values():
-            if worker.record.slot and worker.record.slot.group == index:
-                worker.record.slot, worker.record.is_member = None, False
-                worker.reset_provisioning()
-                group.send_command(RemoveReplica(worker.worker_id, is_fenced=True))
-        self.epochs.propose_epoch(group)
-
-    def _find_candidate(self, slot: Slot) -> Worker | None:
-        """Prefer the slot's last holder, which may still have its weights and KV."""
+    def _find_candidate(self, slot: Slot, excluded: Worker | None = None) -> Worker | None:
+        """Choose a worker for `slot`, preferring its last one, which may have weights and KV."""
         candidates = [
             worker
             for worker in self.workers.values()
-            if worker.is_available
+            if self._is_available(worker)
+            and worker is not excluded
             and worker.record.slot in (slot, None)
             and self._has_memory(worker, slot)
         ]
         return min(candidates, key=lambda w: (w.has_stalled, w.record.slot is None), default=None)
 
-    def _admit_worker(self, worker: Worker, slot: Slot) -> None:
-        logger.info("%s joins group %d as shard %d, copy %d", worker.record.name, *slot)
-        worker.stalled_s, worker.reviewed_at = 0.0, self._clock.now
-        worker.is_substitute = bool(self._list_holders(slot))
-        worker.record.slot, worker.record.is_member = slot, True
-        worker.is_provisioning, worker.alive_at = False, self._clock.now
-        self._release_slot(slot)
-        worker.record.join_epoch = self.epochs.propose_epoch()
+    def _is_available(self, worker: Worker) -> bool:
+        is_free = worker.is_connected and worker.is_active and not worker.record.is_member
+        return is_free and not self.get_defect(worker)
 
-    def _evict_worker(self, worker: Worker, slot: Slot, reason: str) -> None:
-        logger.warning("%s is evicted: %s", worker.record.name, reason)
+    def _has_memory(self, worker: Worker, slot: Slot) -> bool:
+        return worker.memory_limit >= self.record.placement.required_bytes[slot.shard]
+
+    # Changes of the record
+
+    def _add_worker(self, worker_id: int) -> Worker:
+        worker = Worker(worker_id, self.record.workers[worker_id], self._clock)
+        self.workers[worker_id] = worker
+        self._connect_worker(worker)
+        return worker
+
+    def _connect_worker(self, worker: Worker) -> None:
+        self._effects.append(effects.ConnectWorker(worker.worker_id, worker.dialed_address))
+
+    def _remove_worker(self, worker: Worker, *, erase: bool) -> None:
+        logger.info("%s is removed", worker.name)
+        worker.set_mode("removed")
+        del self.workers[worker.worker_id]
+        self._effects.append(effects.ReleaseWorker(worker.worker_id, erase))
+        self.epochs.propose_epoch()
+
+    def _add_replica(self, worker: Worker, slot: Slot, join_epoch: int) -> Replica:
+        worker.join_group(slot, join_epoch)
+        replica = Replica(worker, slot, self._clock)
+        self._groups[slot.group].add_replica(replica)
+        return replica
+
+    def _admit_worker(self, worker: Worker, slot: Slot) -> Replica:
+        logger.info("%s joins group %d as shard %d, replica %d", worker.name, *slot)
+        is_occupied = bool(self._groups[slot.group].list_slot_replicas(slot))
+        replica = self._add_replica(worker, slot, join_epoch=self.epochs.proposed + 1)
+        replica.set_substitute(is_occupied)
+        self._release_slot(slot)
+        self.epochs.propose_epoch()
+        return replica
+
+    def _evict_unresponsive(self, replica: Replica, reason: str) -> None:
+        """Evict a replica, and require a new handshake before its worker is a candidate again."""
+        self._evict_replica(replica, reason)
+        worker = replica.worker
+        if worker.is_connected:
+            worker.handle_disconnection(
+                events.WorkerDisconnected(worker.worker_id, "it was evicted")
+            )
+            self._connect_worker(worker)
+
+    def _evict_replica(self, replica: Replica, reason: str) -> None:
+        logger.warning("%s is evicted: %s", replica.worker.name, reason)
         self.record.eviction_count += 1
-        self._fence_worker(worker, slot)
+        self._fence_replica(replica)
 
-    def _fence_worker(self, worker: Worker, slot: Slot) -> None:
-        group = self.groups[slot.group]
-        for holder in self._list_holders(slot):
-            holder.is_substitute = False
-        worker.record.is_member = False
-        worker.reset_provisioning()
-        group.send_command(RemoveReplica(worker.worker_id, is_fenced=True))
-        self._release_slot(slot)
-        self._configure_group(slot.group)
+    def _fence_replica(self, replica: Replica) -> None:
+        group = self._groups[replica.slot.group]
+        self._remove_replica(replica)
+        if group.list_slot_replicas(replica.slot):
+            self._release_slot(replica.slot)
+        self._configure_group(group)
         self.epochs.propose_epoch(group)
 
+    def _remove_replica(self, replica: Replica) -> None:
+        replica.worker.leave_group(served_at=replica.alive_at)
+        self._groups[replica.slot.group].remove_replica(replica)
+
     def _release_slot(self, slot: Slot) -> None:
-        """Turn the slot's fenced holders into spares, if a member holds it."""
-        holders = [record for record in self.record.workers if record.slot == slot]
-        if any(record.is_member for record in holders):
-            for record in holders:
-                record.slot = slot if record.is_member else None
+        """Turn the workers that were fenced from `slot` into spares."""
+        for worker in self.workers.values():
+            if worker.record.slot == slot and not worker.record.is_member:
+                worker.release_slot()
 
-    def _enter_epoch(self) -> None:
-        self._effects.set_epoch(self.epochs.committed)
-        if self.epochs.committed == self.epochs.proposed:  # No proposal waits for a group.
-            self.groups.stop_removed_groups()
-        self.reconcile_slots()
+    def _configure_group(self, group: Group) -> None:
+        group.configure_replicas(next(self._configuration_versions), self.epochs.committed)
 
-    def _configure_group(self, group: int) -> None:
-        epoch = self.epochs.committed
-        shards = {
-            worker: slot.shard
-            for worker in self.workers.values()
-            if (slot := worker.member_slot)
-            and slot.group == group
-            and worker.record.incarnation
-            and worker.record.join_epoch <= epoch
-        }
-        version = next(self._versions)
-        for worker, configuration in build_configurations(
-            shards, version, epoch, streams_kv=self._streams_kv
-        ):
-            known = worker.configuration
-            if known is None or replace(known, version=version, epoch=epoch) != configuration:
-                worker.configuration = configuration
-                self.publish_role(worker)
+    def _start_missing_groups(self, epoch: int) -> None:
+        streams_kv = self._settings.replication.streams_kv
+        for index in self.record.list_groups():
+            if index not in self._groups:
+                self._groups[index] = Group(index, self._term, self._effects, streams_kv=streams_kv)
+                self._effects.append(effects.AddGroup(index, epoch))
+
+    def _remove_group(self, group: Group) -> None:
+        logger.info("group %d is drained, and its workers become spares", group.index)
+        self.record.set_group_mode(group.index, "removed")
+        for replica in list(group.replicas.values()):
+            self._remove_replica(replica)
+        for worker in self.workers.values():
+            if worker.record.slot and worker.record.slot.group == group.index:
+                worker.release_slot()
+        self.epochs.propose_epoch(group)

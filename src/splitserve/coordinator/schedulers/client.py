@@ -22,32 +22,17 @@ class GroupFailedError(Exception):
 
 
 class GroupHandle:
-    """One scheduler process: its last status, and the commands that the status reflects."""
+    """One scheduler process: its last status, and when its silence ends the term."""
 
     def __init__(self, view: GroupView, clock: Clock, outbox: Outbox) -> None:
         self.index = view.index
         self.view = view  # Owned by the session layer.
         self.status = messages.GroupStatus()
-        self.change_count = 0  # The `ReplicaChange` messages sent.
         self.expires_at = clock.now + START_TIMEOUT_S
         self._clock = clock
         self._outbox = outbox
-        self._removal_counts: dict[int, int] = {}  # `change_count` at each worker's last removal.
-
-    @property
-    def is_status_current(self) -> bool:
-        return self.status.change_count == self.change_count
-
-    def get_replica(self, worker_id: int) -> messages.ReplicaStatus:
-        is_stale = self.status.change_count < self._removal_counts.get(worker_id, 0)
-        replica = None if is_stale else self.status.replicas.get(worker_id)
-        return replica or messages.ReplicaStatus()
 
     def send_command(self, command: messages.GroupCommand) -> None:
-        if isinstance(command, messages.ReplicaChange):
-            self.change_count += 1
-            if isinstance(command, messages.RemoveReplica):
-                self._removal_counts[command.worker_id] = self.change_count
         self._outbox.setdefault(self.index, []).append(command)
 
     def record_status(self, status: messages.GroupStatus) -> None:
@@ -75,29 +60,26 @@ class GroupTable(dict[int, GroupHandle]):
         self._effects: list[Effect] = []
         self._outbox: Outbox = {}
 
-    def start_missing_groups(self, epoch: int) -> None:
+    def start_group(self, index: int, epoch: int) -> None:
         record = self._record
-        for index in record.list_groups():
-            if index not in self:
-                self._sessions.add_group(index)
-                self[index] = GroupHandle(self._sessions.groups[index], self._clock, self._outbox)
-                start = messages.StartGroup(
-                    index,
-                    epoch,
-                    record.placement,
-                    self._settings,
-                    self._vocab_size,
-                    record.model_fingerprint,
-                    record.min_generations.get(index, 0),
-                )
-                self._effects.append(StartScheduler(start))
+        self._sessions.add_group(index)
+        self[index] = GroupHandle(self._sessions.groups[index], self._clock, self._outbox)
+        start = messages.StartGroup(
+            index,
+            epoch,
+            record.placement,
+            self._settings,
+            self._vocab_size,
+            record.model_fingerprint,
+            record.min_generations.get(index, 0),
+        )
+        self._effects.append(StartScheduler(start))
 
-    def stop_removed_groups(self) -> None:
-        for index in self.keys() - self._record.list_groups():
-            del self[index]
-            self._outbox.pop(index, None)
-            self._sessions.remove_group(index)
-            self._effects.append(StopScheduler(index))
+    def stop_group(self, index: int) -> None:
+        del self[index]
+        self._outbox.pop(index, None)
+        self._sessions.remove_group(index)
+        self._effects.append(StopScheduler(index))
 
     def broadcast_command(self, command: messages.GroupCommand) -> None:
         for group in self.values():

@@ -1,12 +1,12 @@
-"""Keeps the connection that provisions one worker, and turns what happens on it into events."""
+"""Keeps the connections that provision workers, and turns what happens on them into events."""
 
 import asyncio
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, assert_never
 
-from splitserve.coordinator import interface as events
 from splitserve.errors import UserError, get_first_error
+from splitserve.membership import effects, events
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.membership.provisioning.remote_device import RemoteDevice
 from splitserve.model.shard import Shard
@@ -31,15 +31,46 @@ class ClientContext:
     store: ModelStore
     shards: list[Shard]
     tasks: asyncio.TaskGroup
-    dispatch_event: Callable[[events.Event], None]
+    dispatch_event: Callable[[events.WorkerEvent], None]
+
+
+class WorkerClients:
+    """Executes the membership's effects on the workers."""
+
+    def __init__(self, context: ClientContext) -> None:
+        self._context = context
+        self._clients: dict[int, WorkerClient] = {}
+
+    def execute_effect(self, effect: effects.WorkerEffect) -> None:
+        match effect:
+            case effects.SetEpoch(epoch):
+                self._context.endpoint.epoch = epoch
+            case effects.ConnectWorker(worker_id, address):
+                if previous := self._clients.get(worker_id):
+                    previous.close()
+                self._clients[worker_id] = WorkerClient(worker_id, address, self._context)
+            case effects.ReleaseWorker(worker_id, erase):
+                client = self._clients.pop(worker_id)
+                if erase:
+                    client.release_worker()
+                else:
+                    client.close()
+            case effects.ProvisionWorker(worker_id, slot, sources):
+                self._clients[worker_id].provision_worker(slot, sources)
+            case effects.FreeWorkerMemory(worker_id):
+                self._clients[worker_id].free_memory()
+            case _:
+                assert_never(effect)
 
 
 class WorkerClient:
+    """The control connection to one worker. It runs one task at a time."""
+
     def __init__(self, worker_id: int, address: str, context: ClientContext) -> None:
         self._worker_id = worker_id
         self._context = context
         self._connection: Connection | None = None
-        self._procedure: asyncio.Task[None] | None = None
+        self._task: asyncio.Task[None] | None = None
         self._is_closed = False
         self._is_refused = False
         self._connector = context.tasks.create_task(
@@ -63,23 +94,23 @@ class WorkerClient:
             await device.load_shard(shard, sources[slot.shard], self._report_progress)
             self._dispatch_event(events.WeightsReady(self._worker_id))
 
-        self._start_procedure(provision_device)
+        self._start_task(provision_device)
 
     def free_memory(self) -> None:
-        self._start_procedure(RemoteDevice.free_memory)
+        self._start_task(RemoteDevice.free_memory)
 
     def release_worker(self) -> None:
         async def release_device(device: RemoteDevice) -> None:
             await device.free_memory()
             self.close()
 
-        self._start_procedure(release_device)
+        self._start_task(release_device)
         self._is_closed = True
         asyncio.get_running_loop().call_later(RELEASE_TIMEOUT_S, self.close)
 
     def close(self) -> None:
         self._is_closed = True
-        self._cancel_procedure()
+        self._cancel_task()
         self._connector.cancel()
 
     def handle_open(self, connection: Connection) -> None:
@@ -90,7 +121,7 @@ class WorkerClient:
             )
 
         self._connection = connection
-        self._start_procedure(send_hello)
+        self._start_task(send_hello)
 
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
         if isinstance(envelope.message, ReadBlob) and not self._is_closed:
@@ -98,9 +129,9 @@ class WorkerClient:
 
     def handle_close(self, connection: Connection) -> None:
         self._connection = None
-        self._cancel_procedure()
+        self._cancel_task()
 
-    def _dispatch_event(self, event: events.Event) -> None:
+    def _dispatch_event(self, event: events.WorkerEvent) -> None:
         if not self._is_closed:
             self._context.dispatch_event(event)
 
@@ -112,7 +143,7 @@ class WorkerClient:
             self._dispatch_event(events.WorkerDisconnected(self._worker_id, reason))
         self._is_refused = False
 
-    def _start_procedure(self, run: Callable[[RemoteDevice], Coroutine[Any, Any, None]]) -> None:
+    def _start_task(self, run: Callable[[RemoteDevice], Coroutine[Any, Any, None]]) -> None:
         async def run_or_refuse(connection: Connection) -> None:
             try:
                 await run(RemoteDevice(connection, self._context.hello, self._context.store))
@@ -126,13 +157,13 @@ class WorkerClient:
                 )
                 asyncio.get_running_loop().call_later(REFUSAL_RETRY_S, connection.close)
 
-        self._cancel_procedure()
+        self._cancel_task()
         if self._connection and not self._is_closed:
-            self._procedure = self._context.tasks.create_task(run_or_refuse(self._connection))
+            self._task = self._context.tasks.create_task(run_or_refuse(self._connection))
 
-    def _cancel_procedure(self) -> None:
-        if self._procedure:
-            self._procedure.cancel()
+    def _cancel_task(self) -> None:
+        if self._task:
+            self._task.cancel()
 
     async def _send_blob(self, connection: Connection, envelope: Envelope) -> None:
         request: ReadBlob = envelope.message

@@ -1,0 +1,66 @@
+"""The inputs of `Membership`."""
+
+from collections.abc import Collection
+from dataclasses import dataclass
+
+from splitserve.protocol.scheduler import GroupStatus, WorkerDefect
+
+# From the connection to a worker
+
+
+@dataclass(slots=True)
+class WorkerConnected:
+    worker_id: int
+    incarnation: int
+    memory_limit: int
+
+
+@dataclass(slots=True)
+class WorkerDisconnected:
+    worker_id: int
+    reason: str
+    is_refused: bool = False  # The worker is reachable, but incompatible or failing commands.
+
+
+@dataclass(slots=True)
+class KvPoolReady:
+    worker_id: int
+    handle: str
+    graph: str  # The digest that the shard's graph will have.
+
+
+@dataclass(slots=True)
+class WeightsProgress:
+    worker_id: int
+    missing_bytes: int
+
+
+@dataclass(slots=True)
+class WeightsReady:
+    worker_id: int
+
+
+# From the rest of the coordinator
+
+
+@dataclass(slots=True)
+class GroupReported:
+    index: int
+    report: GroupStatus | WorkerDefect
+
+
+@dataclass(slots=True)
+class EpochCommitted:
+    epoch: int
+
+
+@dataclass(slots=True)
+class ReconcileDue:
+    """Raised periodically, with what the membership needs to know about sessions."""
+
+    idle_groups: Collection[int]  # Without any assigned session or reservation.
+    is_generating: bool  # Whether any serving group has a session.
+
+
+WorkerEvent = WorkerConnected | WorkerDisconnected | KvPoolReady | WeightsProgress | WeightsReady
+MembershipEvent = WorkerEvent | GroupReported | EpochCommitted | ReconcileDue

@@ -1,0 +1,114 @@
+"""One replica of a shard on one worker, from its admission until it is fenced."""
+
+from enum import Enum, auto
+
+from msgspec.structs import replace
+
+from splitserve.clock import Clock
+from splitserve.membership.events import KvPoolReady
+from splitserve.membership.worker import Worker
+from splitserve.placement.topology import Slot
+from splitserve.protocol.scheduler import Health, ReplicaStatus
+from splitserve.protocol.worker import Configure
+
+
+class ReplicaState(Enum):
+    """A replica passes through these in order. A disconnection returns it to `PENDING`."""
+
+    PENDING = auto()  # It waits for a connection, or for its join epoch to be committed.
+    ALLOCATING = auto()
+    LOADING = auto()  # It has its KV pool, so its scheduler connects and restores its KV.
+    LOADED = auto()  # It has its weights too, so routes may cross it.
+
+
+class Replica:
+    """Tracks provisioning and progress. The group's scheduler judges health and KV."""
+
+    def __init__(self, worker: Worker, slot: Slot, clock: Clock) -> None:
+        self.worker = worker
+        self.slot = slot
+        self.state = ReplicaState.PENDING
+        self.is_substitute = False  # It covers for another replica in the same slot.
+        self.pool: KvPoolReady | None = None
+        self.configuration: Configure | None = None
+        self.missing_weight_bytes = 0
+        self.alive_at = clock.now
+        self.stalled_s = 0.0  # Grows while it answers, but neither loads a blob nor is healthy.
+        self._clock = clock
+        self._observed_at = clock.now
+        self._allocated_at = clock.now
+        self._was_refused = False  # Since it last finished loading, so an answer proves nothing.
+
+    @property
+    def has_weights(self) -> bool:
+        return self.state is ReplicaState.LOADED
+
+    @property
+    def down_s(self) -> float:
+        return self._clock.now - self.alive_at
+
+    def is_down_for(self, duration_s: float) -> bool:
+        """Return whether it has been down that long, not counting the time to allocate its pool."""
+        if self.down_s <= duration_s:
+            return False
+        if not self.worker.is_connected:
+            return True
+        return self.pool is not None and self._clock.now - self._allocated_at > duration_s
+
+    def set_substitute(self, is_substitute: bool) -> None:
+        self.is_substitute = is_substitute
+
+    def start_allocating(self) -> None:
+        self._advance_state(ReplicaState.PENDING, ReplicaState.ALLOCATING)
+
+    def start_loading(self, pool: KvPoolReady) -> None:
+        self._advance_state(ReplicaState.ALLOCATING, ReplicaState.LOADING)
+        self.pool = pool
+        self._allocated_at = self._clock.now
+
+    def record_progress(self, missing_bytes: int) -> None:
+        if missing_bytes < self.missing_weight_bytes:
+            self.stalled_s = 0.0
+        self.missing_weight_bytes = missing_bytes
+
+    def finish_loading(self) -> None:
+        self._advance_state(ReplicaState.LOADING, ReplicaState.LOADED)
+        self.stalled_s = 0.0
+        self._was_refused = False
+
+    def handle_disconnection(self, *, is_refused: bool) -> None:
+        self.state = ReplicaState.PENDING
+        self.pool = None
+        self.configuration = None
+        self.missing_weight_bytes = 0
+        if is_refused:
+            self._was_refused = True
+
+    def update_configuration(self, configuration: Configure) -> bool:
+        """Adopt `configuration` and return True, unless only its version and epoch are new."""
+        known, version, epoch = self.configuration, configuration.version, configuration.epoch
+        if known and replace(known, version=version, epoch=epoch) == configuration:
+            return False
+        self.configuration = configuration
+        return True
+
+    def observe_status(self, status: ReplicaStatus, committed_epoch: int) -> None:
+        """Update `alive_at` and `stalled_s` from the scheduler's latest report."""
+        now = self._clock.now
+        elapsed_s, self._observed_at = now - self._observed_at, now
+        is_down = status.health == Health.DOWN
+        if not (is_down or self._was_refused) or self.worker.record.join_epoch > committed_epoch:
+            self.alive_at = now
+        if status.is_serving and status.health == Health.HEALTHY:
+            # Gradually, because a slow device counts as healthy whenever it is tried again.
+            self.stalled_s = max(self.stalled_s - elapsed_s, 0.0)
+        elif not is_down:
+            self.stalled_s += elapsed_s
+
+    def _advance_state(self, expected: ReplicaState, state: ReplicaState) -> None:
+        if self.state is not expected:
+            raise RuntimeError(
+                f"the replica on {self.worker.name} cannot go from {self.state.name} "
+                f"to {state.name}"
+            )
+        self.state = state
