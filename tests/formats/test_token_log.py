@@ -22,14 +22,19 @@ from tests.tokenlog.harness import run_coordinator, wait_until
 
 
 @pytest.fixture
-def directory(tmp_path):
-    archive = SAMPLE_DIRECTORY / "log-v1.1.1.1.tar.xz"
+def archive():
+    return SAMPLE_DIRECTORY / "log-v1.1.1.1.tar.xz"
+
+
+@pytest.fixture
+def directory(tmp_path, archive):
     with tarfile.open(archive) as backup:
         backup.extractall(tmp_path, filter="tar")
     yield tmp_path / "log"
     shutil.rmtree(tmp_path / "log")  # etcd preallocates 128 MB, and pytest keeps old directories.
 
 
+@pytest.mark.parametrize("archive", sorted(SAMPLE_DIRECTORY.glob("log-v*")), ids=lambda p: p.name)
 async def test_backup_restores_every_record(directory):
     expected = {session.request.session_id: session for session in log_sample.SESSIONS}
     async with (
