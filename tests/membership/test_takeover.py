@@ -64,6 +64,17 @@ def test_invalidated_kv_is_stored_although_the_convicted_worker_has_restarted():
     assert 0 in cluster.get_member_ids()
 
 
+@pytest.mark.parametrize("has_served", [True, False])
+def test_defect_in_a_handshake_invalidates_kv_if_that_process_has_served(has_served):
+    cluster = Cluster()
+    process = cluster.stop_worker(0)
+    incarnation = process.incarnation if has_served else Process().incarnation
+    cluster.start_term()
+    cluster.send_event(events.WorkerDisconnected(0, "wrong", True, incarnation))
+    expected = [WorkerDefect(0, incarnation, "wrong")] if has_served else []
+    assert cluster.list_commands(WorkerDefect) == expected
+
+
 def start_term_with_address(cluster, address):
     """Return the address at which worker 0 then serves."""
     cluster.start_term(w0=address)

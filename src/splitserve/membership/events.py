@@ -20,6 +20,7 @@ class WorkerDisconnected:
     worker_id: int
     reason: str
     is_refused: bool = False  # The worker is reachable, but incompatible or failing commands.
+    defective_incarnation: int | None = None  # Set if `reason` is a defect that it has reported.
 
 
 @dataclass(slots=True)

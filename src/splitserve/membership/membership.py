@@ -243,6 +243,12 @@ class Membership:
         if replica := self.find_replica(worker):
             group = self._groups[replica.slot.group]
             group.disconnect_replica(replica, is_refused=event.is_refused)
+        record = worker.record
+        is_defective = event.defective_incarnation == record.incarnation
+        if is_defective and record.slot and not self.get_defect(worker):
+            # The scheduler invalidates the KV that the worker computed, and returns the report.
+            report = WorkerDefect(worker.worker_id, record.incarnation, event.reason)
+            self._effects.append(effects.SendToScheduler(record.slot.group, report))
 
     def _handle_provisioning(
         self, event: events.KvPoolReady | events.WeightsProgress | events.WeightsReady

@@ -24,8 +24,16 @@ from splitserve.tensor.self_test import EXPECTED_DIGEST
 CONCURRENT_LOAD_COUNT = 2  # One blob is read and verified while the other is on the link.
 
 
+class DefectiveWorkerError(UserError):
+    """The worker's own checks have found that it computes wrongly."""
+
+    def __init__(self, defect: str, incarnation: int) -> None:
+        super().__init__(defect)
+        self.incarnation = incarnation
+
+
 class RemoteDevice:
-    """Methods raise `ConnectionError`, or `RemoteError` or `UserError` for an unfit worker."""
+    """Methods raise `ConnectionError`, or `RemoteError` or `UserError` to refuse the worker."""
 
     def __init__(self, connection: Connection, hello: Hello, store: ModelStore) -> None:
         self._connection = connection
@@ -39,7 +47,7 @@ class RemoteDevice:
         if not isinstance(info, WorkerInfo):
             raise UserError(f"it answered Hello with {type(info).__name__}")
         if info.defect:
-            raise UserError(info.defect)
+            raise DefectiveWorkerError(info.defect, info.incarnation)
         if info.self_test_digest != EXPECTED_DIGEST:
             raise UserError(
                 f"its self-test gives different bits (digest {info.self_test_digest[:16]}, "

@@ -8,7 +8,7 @@ from typing import Any, assert_never
 from splitserve.errors import UserError, get_first_error
 from splitserve.membership import effects, events
 from splitserve.membership.provisioning.model_store import ModelStore
-from splitserve.membership.provisioning.remote_device import RemoteDevice
+from splitserve.membership.provisioning.remote_device import DefectiveWorkerError, RemoteDevice
 from splitserve.model.shard import Shard
 from splitserve.placement.topology import Slot
 from splitserve.protocol.worker import Data, Hello, ReadBlob
@@ -143,6 +143,14 @@ class WorkerClient:
             self._dispatch_event(events.WorkerDisconnected(self._worker_id, reason))
         self._is_refused = False
 
+    def _report_refusal(self, error: BaseException) -> None:
+        self._is_refused = True
+        incarnation = error.incarnation if isinstance(error, DefectiveWorkerError) else None
+        event = events.WorkerDisconnected(
+            self._worker_id, str(error), is_refused=True, defective_incarnation=incarnation
+        )
+        self._dispatch_event(event)
+
     def _start_task(self, run: Callable[[RemoteDevice], Coroutine[Any, Any, None]]) -> None:
         async def run_or_refuse(connection: Connection) -> None:
             try:
@@ -150,11 +158,7 @@ class WorkerClient:
             except* ConnectionError:
                 pass  # `_report_failure` follows.
             except* (RemoteError, UserError) as errors:
-                reason = str(get_first_error(errors))
-                self._is_refused = True
-                self._dispatch_event(
-                    events.WorkerDisconnected(self._worker_id, reason, is_refused=True)
-                )
+                self._report_refusal(get_first_error(errors))
                 asyncio.get_running_loop().call_later(REFUSAL_RETRY_S, connection.close)
 
         self._cancel_task()
