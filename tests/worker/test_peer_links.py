@@ -26,10 +26,8 @@ async def connected_peer():
     listener.close()
 
 
-async def test_link_survives_the_partial_configurations_of_a_new_term(connected_peer):
+async def test_link_survives_a_new_configuration(connected_peer):
     links, member, _ = connected_peer
-    links.set_members({}, [])
-    assert not links.send_message(1, Ping())
     links.set_members({1: replace(member, join_epoch=2)}, [1])
     assert links.send_message(1, Ping())
 
@@ -41,20 +39,9 @@ async def test_link_to_a_restarted_peer_is_replaced(connected_peer):
     await asyncio.wait_for(connection.wait_closed(), 30)
 
 
-async def test_link_to_an_unlisted_peer_closes(connected_peer, monkeypatch):
+async def test_link_to_an_unlisted_peer_closes(connected_peer):
     links, _, connection = connected_peer
-    monkeypatch.setattr(peers, "LINK_LINGER_S", 0.01)
     links.set_members({}, [])
+    assert not links.send_message(1, Ping())
     await asyncio.wait_for(connection.wait_closed(), 30)
     assert not connection.is_open
-
-
-async def test_earlier_configuration_does_not_shorten_the_linger_time(connected_peer, monkeypatch):
-    links, member, _ = connected_peer
-    with monkeypatch.context() as context:
-        context.setattr(peers, "LINK_LINGER_S", 0.01)
-        links.set_members({1: member}, [1])
-    links.set_members({}, [])
-    await asyncio.sleep(0.05)
-    links.set_members({1: member}, [1])
-    assert links.send_message(1, Ping())

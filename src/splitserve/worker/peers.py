@@ -10,8 +10,6 @@ from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.frame import Envelope
 
 REQUEST_TIMEOUT_S = 2.0
-# A new coordinator lists its members one by one, and a reconnection would lose their first steps.
-LINK_LINGER_S = 5.0
 
 
 class _PeerLink:
@@ -20,6 +18,10 @@ class _PeerLink:
         self.connection: Connection | None = None
         self._opened = asyncio.Event()
         self.connector = asyncio.create_task(endpoint.maintain_connection(member.address, self))
+
+    def is_link_to(self, member: Member) -> bool:
+        known = self.member
+        return member.address == known.address and member.incarnation == known.incarnation
 
     async def wait_for_connection(self) -> Connection:
         while self.connection is None:
@@ -44,25 +46,18 @@ class PeerLinks:
         self._endpoint = endpoint
         self._members: dict[int, Member] = {}
         self._links: dict[int, _PeerLink] = {}
-        self._linger_timer: asyncio.TimerHandle | None = None
 
     def set_members(self, members: dict[int, Member], preconnected_ids: Iterable[int]) -> None:
         """Connect to `preconnected_ids` now, and to other members at their first use."""
         self._members = members
         for worker_id, link in list(self._links.items()):
-            known, listed = link.member, members.get(worker_id, link.member)
-            if (listed.address, listed.incarnation) != (known.address, known.incarnation):
+            if worker_id not in members or not link.is_link_to(members[worker_id]):
                 self._links.pop(worker_id).connector.cancel()
         for worker_id in preconnected_ids:
             self._open_link(worker_id)
-        if self._linger_timer:
-            self._linger_timer.cancel()
-        loop = asyncio.get_running_loop()
-        self._linger_timer = loop.call_later(LINK_LINGER_S, self._close_unlisted_links)
 
     def close(self) -> None:
-        self._members = {}
-        self._close_unlisted_links()
+        self.set_members({}, [])
 
     def send_message(self, worker_id: int, message: PeerMessage) -> bool:
         link = self._open_link(worker_id)
@@ -91,7 +86,3 @@ class PeerLinks:
         if worker_id not in self._links:
             self._links[worker_id] = _PeerLink(self._endpoint, self._members[worker_id])
         return self._links[worker_id]
-
-    def _close_unlisted_links(self) -> None:
-        for worker_id in self._links.keys() - self._members.keys():
-            self._links.pop(worker_id).connector.cancel()
