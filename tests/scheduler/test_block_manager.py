@@ -143,13 +143,14 @@ def test_invalidated_and_future_generations_are_not_adopted():
     assert not Pool(term=3).blocks.adopt_blocks(headers)
 
 
-def test_generation_with_two_contents_is_not_adopted():
+@pytest.mark.parametrize("second_block", [0, 1])
+def test_generation_with_two_contents_is_not_adopted(second_block):
     first, second = (allocate_headers(create_sequence([token] * 4)) for token in (1, 2))
     pool = Pool(term=2)
     scan = BlockScan(pool.inventory, pool.blocks.generations)
     scan.add_headers(first)
     assert scan.headers
-    scan.add_headers(second)
+    scan.add_headers([replace(second[0], block=second_block)])
     scan.add_headers(first)
     assert not scan.headers
 

@@ -13,23 +13,20 @@ class BlockScan:
     def __init__(self, inventory: KvInventory, generations: GenerationCounter) -> None:
         self.headers: dict[int, BlockHeader] = {}  # The newest generation of each block.
         self._generations = generations
-        self._ambiguous_generations: set[int] = set()  # Workers hold different content under them.
+        self._first_headers: dict[int, BlockHeader] = {}  # By generation, as first reported.
         self._inventory = inventory
         self._unroutable_at = 0.0
 
     def add_headers(self, headers: Iterable[BlockHeader]) -> None:
         for header in headers:
-            is_ambiguous = header.generation in self._ambiguous_generations
-            if is_ambiguous or not self._generations.is_adoptable(header.generation):
-                continue
-            known = self.headers.get(header.block)
-            if known is None or header.generation > known.generation:
-                self.headers[header.block] = header
-                self._inventory.reset_block(header.block, header.generation)
-            elif header.generation == known.generation and header != known:
-                self._ambiguous_generations.add(header.generation)
-                del self.headers[header.block]
-                self._inventory.reset_block(header.block, 0)
+            first = self._first_headers.get(header.generation)
+            if first is None:
+                self._first_headers[header.generation] = header
+                self._add_header(header)
+            elif first != header and self.headers.get(first.block) is first:
+                # Two histories of the log have used this generation, so neither use is adopted.
+                del self.headers[first.block]
+                self._inventory.reset_block(first.block, 0)
 
     def is_finished(self, now: float, *, has_route: bool, has_all_inventories: bool) -> bool:
         """Once a route exists, wait only briefly for the other copies."""
@@ -37,3 +34,10 @@ class BlockScan:
             self._unroutable_at = now
             return False
         return has_all_inventories or now - self._unroutable_at > STRAGGLER_TIMEOUT_S
+
+    def _add_header(self, header: BlockHeader) -> None:
+        known = self.headers.get(header.block)
+        is_newest = known is None or header.generation > known.generation
+        if is_newest and self._generations.is_adoptable(header.generation):
+            self.headers[header.block] = header
+            self._inventory.reset_block(header.block, header.generation)
