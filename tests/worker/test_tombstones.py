@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from splitserve.protocol.ids import generate_ids
 from splitserve.protocol.worker import BlockCopy, CopyBlocks, DropBlocks, StepRejected
 from tests.worker.core_harness import (
     FakeNetwork,
@@ -17,8 +18,14 @@ CHAIN = create_chain([3, 1], first_generation=5)
 STEP = create_step(CHAIN, TOKENS)
 
 
+def start_term(worker, term):
+    configuration = worker.core.membership.configuration
+    worker.send_command(replace(configuration, version=next(generate_ids(term)), epoch=term))
+
+
+@pytest.mark.parametrize("has_takeover", [True, False])
 @pytest.mark.parametrize("is_repeated", [True, False])
-def test_late_kv_stream_does_not_restore_dropped_blocks(is_repeated):
+def test_late_kv_stream_does_not_restore_dropped_blocks(is_repeated, has_takeover):
     network = FakeNetwork()
     source, replica = network.workers
     source.run_step(STEP)
@@ -27,6 +34,9 @@ def test_late_kv_stream_does_not_restore_dropped_blocks(is_repeated):
         network.deliver_packets()
         assert replica.get_states()
     replica.send_command(DropBlocks(list_keys(CHAIN)))
+    if has_takeover:
+        start_term(replica, 2)
+    assert isinstance(replica.run_step(replace(STEP, route=(1,))), StepRejected)
     network.packets.extend(packets)
     assert network.deliver_packets()
     assert replica.get_states() == {}
@@ -65,6 +75,6 @@ def test_only_a_new_term_may_use_a_dropped_generation():
     worker.send_command(DropBlocks(list_keys(CHAIN)))
     network.configure_worker(worker, [replace(worker.member, join_epoch=2), peer.member], 2)
     assert isinstance(worker.run_step(replace(STEP, epoch=2)), StepRejected)
-    network.configure_worker(worker, [replace(w.member, join_epoch=3) for w in network.workers], 3)
+    start_term(worker, 3)
     result = worker.run_step(replace(STEP, step_id=2, epoch=3))
     assert result.outputs == compute_reference(TOKENS)[-1]

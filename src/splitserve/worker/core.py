@@ -2,6 +2,7 @@
 
 import math
 
+from splitserve.protocol.ids import get_term
 from splitserve.protocol.peer import PeerMessage, Ping
 from splitserve.protocol.worker import (
     ChainedStep,
@@ -134,14 +135,14 @@ class WorkerCore:
         is_newer = configuration.version > self.membership.configuration.version
         if not is_newer or not 0 <= configuration.epoch <= _MAX_EPOCH:
             return
-        previous_epoch = self.membership.configuration.epoch
+        previous = self.membership.configuration
         self.membership.set_configuration(configuration)
         self._steps.drop_fenced_steps()
         if self.replica:
             self.replica.update_peers(now)
-            # A new term fences all earlier frames, and may adopt a dropped block from another copy.
-            if all(member.join_epoch > previous_epoch for member in configuration.members):
-                self.replica.cache.table.tombstones.clear()
+            is_new_group = all(item.join_epoch > previous.epoch for item in configuration.members)
+            if is_new_group or get_term(configuration.version) > get_term(previous.version):
+                self.replica.cache.table.tombstones.record_new_scheduler(configuration.epoch)
 
     def _answer_poll(self, poll: Poll, now: float) -> None:
         table = self.replica.cache.table if self.replica else self._empty_table

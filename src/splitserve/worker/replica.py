@@ -1,5 +1,7 @@
 """One KV pool with its replication: applies the messages that read or change blocks."""
 
+from msgspec.structs import replace
+
 from splitserve.protocol.peer import KvAck, KvAppend, KvPayload, KvRead, KvReadReply
 from splitserve.protocol.worker import CopyBlocks, DropBlocks, FetchBlocks, Member
 from splitserve.rpc.pacing import MAX_REQUEST_BYTES
@@ -73,7 +75,14 @@ class KvReplica:
     def _schedule_write(self, payload: KvPayload, origin: Origin) -> None:
         def write_payload() -> None:
             if self._membership.find_sender(origin):  # It may be fenced while the write waits.
-                self.cache.write_payload(payload)
+                self.cache.write_payload(self._remove_dropped_headers(payload, origin.epoch))
 
         reset_blocks = [header.block for header in payload.headers]
         self.cache.schedule_change(write_payload, reset_blocks, payload.ranges)
+
+    def _remove_dropped_headers(self, payload: KvPayload, frame_epoch: int) -> KvPayload:
+        if not payload.headers:
+            return payload
+        is_dropped = self.cache.table.tombstones.is_dropped
+        headers = [header for header in payload.headers if not is_dropped(header, frame_epoch)]
+        return replace(payload, headers=headers)

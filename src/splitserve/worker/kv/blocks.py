@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from splitserve.protocol.worker import BLOCK_STATE, NO_BLOCK, BlockHeader, Record
 from splitserve.worker.kv import block_rules
 from splitserve.worker.kv.block_rules import BLOCK, Indices
+from splitserve.worker.kv.tombstones import Tombstones
 
 MAX_BLOCK_SIZE = 2**15 - 1
 MAX_GENERATION = 2**63 - 1
@@ -45,7 +46,7 @@ class BlockTable:
         self.change_count = change_count
         self.headers: dict[int, BlockHeader] = {}  # Of the blocks in use.
         self.seals = SealTable()
-        self.tombstones: dict[int, int] = {}  # By block: the newest generation that it refuses.
+        self.tombstones = Tombstones()
         self.blocks = np.zeros(block_count, BLOCK)
         self._valid_lengths = self.blocks["valid_length"]
         self._changed_at = np.full(block_count, change_count)  # A new pool changes every block.
@@ -62,13 +63,13 @@ class BlockTable:
     def is_in_range(self, block: int) -> bool:
         return 0 <= block < self.block_count
 
-    def can_assign(self, header: BlockHeader) -> bool:
+    def can_assign(self, header: BlockHeader, frame_epoch: int | None = None) -> bool:
         """Return whether `header` is well formed, and newer than the header and the tombstone."""
         return (
             self.is_in_range(header.block)
             and (header.parent == NO_BLOCK or self.is_in_range(header.parent))
             and self.get_generation(header.block) < header.generation <= MAX_GENERATION
-            and self.tombstones.get(header.block, 0) < header.generation
+            and not self.tombstones.is_dropped(header, frame_epoch)
             and 0 <= header.parent_generation <= MAX_GENERATION
         )
 
@@ -86,7 +87,7 @@ class BlockTable:
         """Make each (block, generation) pair refuse that generation and all older ones."""
         for block, generation in blocks:
             if self.is_in_range(block):
-                self.tombstones[block] = max(self.tombstones.get(block, 0), generation)
+                self.tombstones.record_drop(block, generation)
 
     def preview_headers(self, headers: dict[int, BlockHeader]) -> list[tuple[int, np.void]]:
         """Show `headers` to the compiled rules, until `restore_states` gets the result."""

@@ -59,5 +59,5 @@ def _select_new_headers(table: BlockTable, step: Step) -> dict[int, BlockHeader]
     return {
         header.block: header
         for header in step.headers
-        if header.block in written_blocks and table.can_assign(header)
+        if header.block in written_blocks and table.can_assign(header, step.epoch)
     }
