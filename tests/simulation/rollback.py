@@ -59,16 +59,24 @@ class ResumingClient(SimulatedClient):
 
 
 def roll_back_log(world, backup):
-    """Each worker restarts from its checkpoint or stays live, and some return late."""
-    rng = world.rng
     world.leader.kill()
     world.log.restore_backup(backup)
     world.clients = [ResumingClient(world, *item) for item in enumerate(world.clients)]
+
+
+def restart_worker(world, worker, *, has_checkpoint):
+    worker.is_alive = False
+    previous = worker if has_checkpoint else None
+    world.workers[worker.worker_id] = RestoringWorker(world, worker.worker_id, previous)
+
+
+def restart_random_workers(world):
+    """Each worker restarts from its checkpoint or stays live, and some return late."""
+    rng = world.rng
     restart_probability = rng.choice([0, 0.5, 1, 1])
     for worker_id, worker in enumerate(world.workers):
         if rng.random() < restart_probability:
-            worker.is_alive = False
-            world.workers[worker_id] = RestoringWorker(world, worker_id, worker)
+            restart_worker(world, worker, has_checkpoint=True)
         world.workers[worker_id].pause_for(rng.choice([0, 0, 0, 2, 3]))
 
 
@@ -83,6 +91,7 @@ def run_log_rollbacks(seed, replication=Replication.STREAM):
     for _ in range(rng.randint(1, 2)):
         world.engine.run_for(rng.uniform(1.5, 3))
         roll_back_log(world, backup)
+        restart_random_workers(world)
         world.engine.run_for(rng.uniform(1.5, 3.5))
         fault = rng.choice([kill_coordinator, disturb_network, rng.choice(WORKER_FAULTS)])
         fault(world, rng.choice(world.workers), 0.5)

@@ -10,11 +10,11 @@ from splitserve.scheduler.kv.identity import GenerationCounter
 from tests.simulation.engine import ViolationError
 from tests.simulation.group import SimulatedGroup
 from tests.simulation.model import HashDevice
-from tests.simulation.rollback import run_log_rollbacks
+from tests.simulation.rollback import restart_worker, roll_back_log, run_log_rollbacks
 from tests.simulation.world import World
 
 ROLLBACK_SEEDS = range(40)
-DEFECT_SEEDS = range(8)
+SCRIPTED_SEEDS = range(8)
 
 
 class MiscomputingDevice(HashDevice):
@@ -49,10 +49,33 @@ def test_rollback_fails_without_content_digests(monkeypatch):
         run_rollback_seeds()
 
 
-def test_rollback_fails_without_the_check_of_late_inventories(monkeypatch, repeated_generations):
+def run_late_checkpoints():
+    """The first copies restart empty, and reuse the blocks and generations of the late ones."""
+    for seed in SCRIPTED_SEEDS:
+        world = World(seed, Replication.STREAM, copy_counts=(2,), group_counts=(1,))
+        world.wait_until_healthy()
+        backup = world.log.create_backup()
+        world.leader.kill()
+        world.engine.run_for(1.5)
+        world.start_clients()
+        world.engine.run_for(0.6)
+        roll_back_log(world, backup)
+        for worker_id, worker in enumerate(world.workers):
+            is_late = worker_id >= world.shard_count
+            restart_worker(world, worker, has_checkpoint=is_late)
+            world.workers[worker_id].pause_for(2.2 if is_late else 0)
+        world.engine.run_for(5)
+        world.check_recovery()
+
+
+def test_late_checkpoint_with_repeated_generations_is_not_used(repeated_generations):
+    run_late_checkpoints()
+
+
+def test_late_checkpoint_fails_without_the_header_comparison(monkeypatch, repeated_generations):
     monkeypatch.setattr(block_manager.BlockManager, "has_conflict", lambda *_: False)
     with pytest.raises(ViolationError, match="P1: a token is wrong"):
-        run_rollback_seeds()
+        run_late_checkpoints()
 
 
 def run_takeover_after_defect(seed):
@@ -74,7 +97,7 @@ def run_takeover_after_defect(seed):
     return world
 
 
-@pytest.mark.parametrize("seed", DEFECT_SEEDS)
+@pytest.mark.parametrize("seed", SCRIPTED_SEEDS)
 def test_invalidated_kv_is_not_adopted_after_a_takeover(seed):
     assert run_takeover_after_defect(seed).list_groups()[0].blocks.generations.min_valid
 
@@ -82,11 +105,11 @@ def test_invalidated_kv_is_not_adopted_after_a_takeover(seed):
 def test_takeover_fails_without_the_minimum_generation(monkeypatch):
     monkeypatch.setattr(GenerationCounter, "is_adoptable", lambda *_: True)
     with pytest.raises(ViolationError, match="P1: a token is wrong"):
-        for seed in DEFECT_SEEDS:
+        for seed in SCRIPTED_SEEDS:
             run_takeover_after_defect(seed)
 
 
-@pytest.mark.parametrize("seed", DEFECT_SEEDS)
+@pytest.mark.parametrize("seed", SCRIPTED_SEEDS)
 def test_two_copies_outvote_a_worker_that_always_miscomputes(seed):
     world = World(seed, Replication.VERIFY, copy_counts=(3,), group_counts=(1,))
     world.start_clients()
