@@ -54,7 +54,7 @@ class CoordinatorServer:
         self._store = ModelStore(model)
         self._tokenizer_fingerprint = tokenizer_fingerprint
         self._endpoint = Endpoint(FromGateway, config.credentials)
-        self._preemption = PreemptionMonitor(self._endpoint)
+        self._preemption = PreemptionMonitor(config.credentials)
         self._gateways = GatewayServer(
             self._dispatch_event,
             self._build_announcement,

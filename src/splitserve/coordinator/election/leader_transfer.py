@@ -11,9 +11,10 @@ from itertools import compress
 from typing import NoReturn
 
 from splitserve.protocol.session import OutageReport
-from splitserve.protocol.worker import CheckLiveness
+from splitserve.protocol.worker import CheckLiveness, FromWorker
 from splitserve.rpc.connection import RemoteError, RepliesOnly
 from splitserve.rpc.endpoint import CONNECT_TIMEOUT_S, Endpoint
+from splitserve.rpc.tls import Credentials
 
 REPORT_TIMEOUT_S = 0.5  # A longer gap between two reports ends the outage.
 PROBE_TIMEOUT_S = 0.5
@@ -62,8 +63,10 @@ class OutageEvidence:
 
 
 class PreemptionMonitor:
-    def __init__(self, endpoint: Endpoint) -> None:
-        self._endpoint = endpoint
+    """Probes the workers that gateways report as unreachable from the active coordinator."""
+
+    def __init__(self, credentials: Credentials | None) -> None:
+        self._endpoint = Endpoint(FromWorker, credentials)
         self._report = OutageReport([])
         self._evidence = OutageEvidence()
         self._reached_address = ""
