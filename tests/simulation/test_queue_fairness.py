@@ -13,6 +13,7 @@ from splitserve.protocol.session import (
     SessionRequest,
     SessionSnapshot,
     Unsubscribe,
+    hash_request,
 )
 from splitserve.tensor.sampling import SamplingParams
 from tests.simulation.model import VOCAB_SIZE
@@ -73,8 +74,8 @@ def test_takeover_restarts_the_running_answers_before_the_queued_sessions():
     replace_coordinator(world)
     gateway.token_times.clear()
     for channel, tenant in reversed(list(enumerate(tenants))):
-        tag = gateway.replies[channel].tag
-        gateway.send_command(GetSession(10 + channel, str(channel), tenant, True, tag))
+        digest = hash_request(gateway.replies[channel].request)
+        gateway.send_command(GetSession(10 + channel, str(channel), tenant, True, digest))
     world.engine.run_for(3)
     assert gateway.token_times.keys() - {0, 1} == {10, 11}
     assert world.leader.core.sessions.admission.queued_count == 2
@@ -96,10 +97,10 @@ def test_large_request_starts_despite_a_steady_backlog_of_small_ones():
     channels = itertools.count(1)
     admission = world.leader.core.sessions.admission
     while not admission.queued_count:
-        open_session(world, gateway, next(channels), "a", world.rng.randint(9, 24))
+        open_session(world, gateway, next(channels), "a", world.rng.randint(9, 64))
     open_session(world, gateway, 0, "a", 120)
-    older_channels = range(1, next(channels))
-    while not all(world.log.find_session(str(i)).finish_reason for i in older_channels):
-        open_session(world, gateway, next(channels), "a", world.rng.randint(9, 24))
+    older_sessions = set(admission.running)
+    while older_sessions & admission.running.keys():
+        open_session(world, gateway, next(channels), "a", world.rng.randint(9, 64))
     assert admission.queued_count > 0
     assert 0 in gateway.token_times

@@ -7,7 +7,11 @@ from functools import partial
 
 from splitserve.clock import Clock, IntervalTimer
 from splitserve.coordinator import interface as events
-from splitserve.coordinator.schedulers.client import GroupFailedError, GroupHandle, GroupTable
+from splitserve.coordinator.schedulers.client import (
+    CommandOutbox,
+    GroupFailedError,
+    SchedulerClient,
+)
 from splitserve.coordinator.status import describe_cluster
 from splitserve.errors import UserError
 from splitserve.membership.cluster_state import ClusterRecord
@@ -58,8 +62,11 @@ class CoordinatorCore:
     ) -> None:
         clock = self._clock = Clock(monotonic_s)
         commits = self._commits = CommitQueue(clock)
+        self._vocab_size = vocab_size
+        self._settings = settings
         self._reconcile_timer = IntervalTimer(clock, RECONCILE_INTERVAL_S)
         self._effects: list[events.Effect] = []
+        self._outbox = CommandOutbox()
         self._change_replies: dict[int, SendToGateway] = {}  # By the epoch that they wait for.
         self.sessions = SessionManager(
             term,
@@ -71,7 +78,7 @@ class CoordinatorCore:
             reserve_log_space,
             clock,
         )
-        self.groups = GroupTable(record, vocab_size, settings, clock, self.sessions)
+        self.schedulers: dict[int, SchedulerClient] = {}  # By group index.
         self.membership = Membership(record, term, settings, clock)
         self._route_membership_effects()
 
@@ -86,7 +93,7 @@ class CoordinatorCore:
         return self._take_effects()
 
     def get_status(self) -> ClusterStatus:
-        statuses = [group.status for group in self.groups.values()]
+        statuses = [scheduler.status for scheduler in self.schedulers.values()]
         return describe_cluster(self.membership, self.sessions, statuses, self._commits)
 
     def _take_effects(self) -> list[events.Effect]:
@@ -95,16 +102,16 @@ class CoordinatorCore:
             effects.append(events.AppendEntries(entries))
         for effect in self.sessions.take_effects():
             if isinstance(effect, SendGroupCommand):
-                if group := self.groups.get(effect.index):  # The same event may have stopped it.
-                    group.send_command(effect.command)
+                if effect.index in self.schedulers:  # The same event may have stopped it.
+                    self._outbox.add_command(effect.index, effect.command)
             else:
                 effects.append(effect)
-        return effects + self.groups.take_effects()
+        return effects + self._outbox.take_effects()
 
     def _dispatch_event(self, event: events.Event) -> None:
         match event:
             case events.GroupMessage(index, message):
-                self._handle_group_message(self.groups[index], message)
+                self._handle_group_message(index, message)
             case events.Tick():
                 self._handle_tick()
             case events.EntriesCommitted(entry_count):
@@ -126,19 +133,47 @@ class CoordinatorCore:
 
     def _handle_tick(self) -> None:
         if self._reconcile_timer.restart_if_due():
-            self.groups.check_processes()
-            self.groups.broadcast_command(group_messages.RenewLease(self._commits.lease_s))
+            self._renew_leases()
             self._reconcile_membership()
         self.sessions.handle_tick()
 
-    def _handle_group_message(self, group: GroupHandle, message: group_messages.GroupEvent) -> None:
-        if isinstance(message, group_messages.WorkerDefect):
-            self._notify_membership(GroupReported(group.index, message))
-            return
-        self.sessions.handle_group_message(group.index, message)
-        if isinstance(message, group_messages.GroupStatus):
-            group.record_status(message)
-            self._notify_membership(GroupReported(group.index, message))
+    # Schedulers
+
+    def _start_scheduler(self, index: int, epoch: int) -> None:
+        record = self.membership.record
+        start = group_messages.StartGroup(
+            index,
+            epoch,
+            record.placement,
+            self._settings,
+            self._vocab_size,
+            record.model_fingerprint,
+            record.min_generations.get(index, 0),
+        )
+        self.schedulers[index] = SchedulerClient(self._clock)
+        self.sessions.add_group(index)
+        self._effects.append(events.StartScheduler(start))
+
+    def _stop_scheduler(self, index: int) -> None:
+        del self.schedulers[index]
+        self._outbox.discard_group(index)
+        self.sessions.remove_group(index)
+        self._effects.append(events.StopScheduler(index))
+
+    def _renew_leases(self) -> None:
+        for index, scheduler in self.schedulers.items():
+            if scheduler.has_timed_out:
+                raise GroupFailedError(f"the process of group {index} does not answer")
+            self._outbox.add_command(index, group_messages.RenewLease(self._commits.lease_s))
+
+    def _handle_group_message(self, index: int, message: group_messages.GroupEvent) -> None:
+        self.schedulers[index].record_message(message)
+        if not isinstance(message, group_messages.WorkerDefect):
+            self.sessions.handle_group_message(index, message)
+        if isinstance(message, group_messages.GroupStatus | group_messages.WorkerDefect):
+            self._notify_membership(GroupReported(index, message))
+
+    # Gateways and membership
 
     def _handle_gateway_message(self, gateway_id: int, message: ChannelMessage) -> None:
         if isinstance(message, ChangeWorker | ChangeGroup):
@@ -179,14 +214,14 @@ class CoordinatorCore:
         for effect in self.membership.take_effects():
             match effect:
                 case SendToScheduler(index, command):
-                    self.groups[index].send_command(command)
+                    self._outbox.add_command(index, command)
                 case CommitEpoch(epoch, cluster_state):
                     on_commit = partial(self._handle_epoch_commit, epoch)
                     self._commits.append_entry(EpochAdvanced(epoch, cluster_state), on_commit)
                 case AddGroup(index, epoch):
-                    self.groups.start_group(index, epoch)
+                    self._start_scheduler(index, epoch)
                 case RemoveGroup(index):
-                    self.groups.stop_group(index)
+                    self._stop_scheduler(index)
                 case EndTerm(reason):
                     raise GroupFailedError(reason)
                 case _:

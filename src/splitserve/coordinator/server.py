@@ -6,7 +6,7 @@ import logging
 from typing import cast
 
 from splitserve.coordinator.config import CoordinatorConfig
-from splitserve.coordinator.election.leader_transfer import PreemptionMonitor
+from splitserve.coordinator.election.leader_transfer import LeaderTransferMonitor
 from splitserve.coordinator.election.warm_endpoint import WarmEndpoint
 from splitserve.coordinator.election.warm_up import follow_cluster_record
 from splitserve.coordinator.gateway_server import GatewayServer
@@ -54,11 +54,11 @@ class CoordinatorServer:
         self._store = ModelStore(model)
         self._tokenizer_fingerprint = tokenizer_fingerprint
         self._endpoint = Endpoint(FromGateway, config.credentials)
-        self._preemption = PreemptionMonitor(config.credentials)
+        self._leader_transfer = LeaderTransferMonitor(config.credentials)
         self._gateways = GatewayServer(
             self._dispatch_event,
             self._build_announcement,
-            self._preemption.record_report,
+            self._leader_transfer.record_report,
             self._handle_stale_term,
         )
         self._pool = GroupProcessPool(config.group_command, config.topology.group_count)
@@ -85,7 +85,7 @@ class CoordinatorServer:
                     etcd, config.cluster_name, config.name, config.retention_s
                 )
                 tasks.create_task(collector.run())
-                tasks.create_task(self._preemption.run())
+                tasks.create_task(self._leader_transfer.run())
                 while True:
                     await self._serve_term(etcd)
         except* UserError as errors:
@@ -110,7 +110,7 @@ class CoordinatorServer:
                 etcd,
                 self._config.cluster_name,
                 self._config.name,
-                self._preemption.should_preempt,
+                self._leader_transfer.should_take_over,
                 min_epoch=self._min_epoch,
             )
             for task in preparations:
@@ -146,7 +146,7 @@ class CoordinatorServer:
             logger.exception("resigning after an internal error")
         self._term = None
         endpoint.close_idle_connections()
-        self._preemption.record_term_end()
+        self._leader_transfer.record_term_end()
 
     def _dispatch_event(self, event: Event) -> None:
         if self._term:

@@ -53,15 +53,15 @@ async def win_election(
     client: EtcdClient,
     cluster_name: str,
     node_name: str,
-    should_preempt: Callable[[], bool] = lambda: False,
+    should_take_over: Callable[[], bool] = lambda: False,
     *,
     min_epoch: int = 1,
 ) -> Leadership:
-    """Become the leader of `cluster_name`, once its leader is silent or `should_preempt` holds."""
+    """Become the leader of `cluster_name`, once its leader is silent or `should_take_over()`."""
 
     def can_replace(leader: ObservedLeader) -> bool:
         is_silent = leader.unchanged_s >= TAKEOVER_TIMEOUT_S
-        return is_silent or leader.record.is_collector or should_preempt()
+        return is_silent or leader.record.is_collector or should_take_over()
 
     keys = KeySpace(cluster_name)
     while True:

@@ -57,12 +57,12 @@ class OutageEvidence:
     def record_term_end(self, now: float) -> None:
         self._allowed_at = now + MIN_STANDBY_S
 
-    def should_preempt(self, now: float) -> bool:
+    def should_take_over(self, now: float) -> bool:
         is_due = self._reported_at > max(self._confirmed_at, self._allowed_at)
         return is_due and self.is_reported(now)
 
 
-class PreemptionMonitor:
+class LeaderTransferMonitor:
     """Probes the workers that gateways report as unreachable from the active coordinator."""
 
     def __init__(self, credentials: Credentials | None) -> None:
@@ -78,8 +78,8 @@ class PreemptionMonitor:
     def record_term_end(self) -> None:
         self._evidence.record_term_end(time.monotonic())
 
-    def should_preempt(self) -> bool:
-        return self._evidence.should_preempt(time.monotonic())
+    def should_take_over(self) -> bool:
+        return self._evidence.should_take_over(time.monotonic())
 
     async def run(self) -> NoReturn:
         while True:
