@@ -20,7 +20,7 @@ from splitserve.protocol.session import (
 from splitserve.sessions.admission.controller import MIGRATION_DELAY_S
 from splitserve.sessions.table import DETACH_TIMEOUT_S
 from splitserve.tokenlog.entries import SessionFinished, StoredSession, TokensAppended
-from tests.sessions.harness import ManagerHarness, create_request
+from tests.sessions.harness import BLOCK_COUNT, BLOCK_SIZE, ManagerHarness, create_request
 
 
 def start_answer(harness):
@@ -61,6 +61,25 @@ def test_declined_session_is_logged_and_waits_for_free_blocks():
     harness.send_group_message(0, GroupOutput(1))
     harness.advance_time(0.01)
     assert len(harness.list_starts()) == 2
+
+
+def test_large_request_starts_despite_a_steady_backlog_of_small_ones():
+    harness, large_block_count = ManagerHarness(), 4
+    for channel in range(BLOCK_COUNT):  # One block each.
+        harness.open_session(channel)
+    harness.open_session(1000, max_tokens=(large_block_count - 1) * BLOCK_SIZE)
+    for channel in range(BLOCK_COUNT, 3 * BLOCK_COUNT):
+        harness.open_session(channel)
+
+    for finished_count in range(1, 2 * large_block_count + 1):
+        run_ids = [start.run_id for _, start in harness.list_starts()]
+        output = GroupOutput(BLOCK_COUNT - len(run_ids) + finished_count)
+        output.cached_counts = dict.fromkeys(run_ids, 0)
+        output.finish_reasons = {run_ids[finished_count - 1]: "stop"}
+        harness.send_group_message(0, output)
+        harness.advance_time(0.01)
+    started_ids = [int(start.request.session_id) for _, start in harness.list_starts()]
+    assert started_ids == [*range(BLOCK_COUNT + large_block_count), 1000]
 
 
 def test_migrated_session_ignores_the_output_of_its_old_group():
