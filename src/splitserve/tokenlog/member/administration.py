@@ -24,6 +24,7 @@ class MemberAdministrator:
         self._config = config
         self._cluster = cluster
         self._local = local
+        self.database_lock = asyncio.Lock()  # A member that defragments would seem to hang.
 
     async def commit_probe(self) -> int | None:
         """Commit a write and return its revision, or None if there is no quorum."""
@@ -85,7 +86,8 @@ class MemberAdministrator:
             await asyncio.sleep(interval_s / 2)
             await asyncio.sleep((phase_s - time.time()) % interval_s)
             try:
-                await self._defragment_database()
+                async with self.database_lock:
+                    await self._defragment_database()
             except EtcdError as error:
                 logger.warning("defragmentation failed: %s", error)
 

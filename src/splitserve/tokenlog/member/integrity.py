@@ -31,6 +31,8 @@ MAX_CHECK_INTERVAL_S = 300.0
 # A compaction between two members' hashes makes them differ once.
 MISMATCH_LIMIT = 3
 HASH_TIMEOUT_S = 60.0
+# A damaged page can make a hash loop forever, so it may take only this multiple of another's time.
+HASH_TIMEOUT_FACTOR = 10
 LOCAL_READ_TIMEOUT_S = 30.0
 
 
@@ -85,8 +87,10 @@ class IntegrityChecker:
         """
         name, mismatch_count = self._config.name, 0
         while mismatch_count < MISMATCH_LIMIT:
-            await self._wait_for_local_member()
-            hashes, hash_duration_s = await self._compare_members()
+            async with self._administrator.database_lock:
+                if mismatch_count == 0:
+                    await self._wait_for_local_member()
+                hashes, hash_duration_s = await self._compare_members()
             majority_hash = find_majority_hash(hashes, len(self._clients))
             if majority_hash and hashes.get(name) == majority_hash:
                 mismatch_count = 0
@@ -129,9 +133,13 @@ class IntegrityChecker:
             start_time = time.monotonic()
             with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
                 hashes[name] = await self._read_hash(name, revision)
-                durations.append(time.monotonic() - start_time)
+                durations.append(duration_s := time.monotonic() - start_time)
+                remaining_s = REQUEST_TIMEOUT_S + HASH_TIMEOUT_FACTOR * duration_s
+                timeout.reschedule(asyncio.get_running_loop().time() + remaining_s)
 
-        await asyncio.gather(*map(record_hash, revisions))
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(HASH_TIMEOUT_S) as timeout:
+                await asyncio.gather(*map(record_hash, revisions))
         return Comparison(hashes, min(durations, default=0.0))
 
     async def _read_revision(self, name: str) -> int | None:
@@ -147,8 +155,6 @@ class IntegrityChecker:
     async def _read_hash(self, name: str, revision: int) -> DatabaseHash:
         # On the client port, etcd 3.4 offers this request only through gRPC.
         url = self._config.members[name].peer_url + "/members/hashkv"
-        async with (
-            asyncio.timeout(HASH_TIMEOUT_S),
-            self._session.get(url, json={"revision": revision}, raise_for_status=True) as response,
-        ):
+        async with self._session.get(url, json={"revision": revision}) as response:
+            response.raise_for_status()
             return msgspec.json.decode(await response.read(), type=DatabaseHash)
