@@ -7,8 +7,8 @@ from splitserve.coordinator.election.warm_endpoint import WarmEndpoint
 from splitserve.coordinator.schedulers.process_pool import GroupProcessPool
 from splitserve.membership.cluster_state import ClusterRecord, decode_cluster_record
 from splitserve.tokenlog.etcd import EtcdClient
-from splitserve.tokenlog.etcd_messages import RangeResponse, select_key
 from splitserve.tokenlog.keys import KeySpace
+from splitserve.tokenlog.reader import read_current_key
 from splitserve.tokenlog.records import StateRecord, decode_record
 
 POLL_INTERVAL_S = 1.0
@@ -33,10 +33,8 @@ async def follow_cluster_record(
 
 
 async def _read_cluster_record(etcd: EtcdClient, key: bytes) -> ClusterRecord | None:
-    response = await etcd.retry_operation(
-        lambda: etcd.send_request("kv/range", select_key(key), RangeResponse)
-    )
-    if not response.kvs:
+    item = await read_current_key(etcd, key)
+    if item is None:
         return None
-    state = decode_record(key, response.kvs[0].value, StateRecord)
+    state = decode_record(key, item.value, StateRecord)
     return decode_cluster_record(state.cluster_state)
