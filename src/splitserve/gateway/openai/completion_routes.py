@@ -88,18 +88,33 @@ class SessionRoutes:
             _require_readable(reader, len(readers))
         return readers
 
-    async def _create_sessions(self, request: Request, *, chat: bool) -> Response:
+    async def _parse_request(self, request: Request, *, chat: bool) -> tuple[bool, SessionRequest]:
+        """Return `stream` and the first session. A body waits for its thread as bytes."""
         request_scope = get_request_scope(request)
-        context_length = await self._pool.get_context_length()
+        parse = partial(
+            requests.parse_completion_request,
+            request,
+            tokenizer=self._tokenizer,
+            chat=chat,
+            context_length=await self._pool.get_context_length(),
+        )
 
-        def parse_request() -> tuple[bool, SessionRequest]:
-            body = requests.parse_body(request_scope.body)
-            return requests.parse_completion_request(
-                request, body, self._tokenizer, chat=chat, context_length=context_length
+        def parse_token_prompt() -> tuple[bool, SessionRequest] | None:
+            match body := requests.parse_body(request_scope.body):
+                case {"prompt": [int(), *_]}:  # Checking ids holds the GIL, so a thread only costs.
+                    return parse(body)
+            return None
+
+        result = None if chat else await get_work_queue(request).run_call(parse_token_prompt)
+        if result is None:
+            result = await request_scope.run_in_thread(
+                lambda: parse(requests.parse_body(request_scope.body))
             )
-
-        is_streamed, session = await request_scope.run_in_thread(parse_request)
         request_scope.release_body()
+        return result
+
+    async def _create_sessions(self, request: Request, *, chat: bool) -> Response:
+        is_streamed, session = await self._parse_request(request, chat=chat)
         choices = await self._sessions.open_choices(request, session)
         encoder = CompletionEncoder([choice.reader for choice in choices])
         delete_sessions = partial(self._sessions.delete_delivered_sessions, request, choices)

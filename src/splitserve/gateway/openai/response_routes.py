@@ -6,6 +6,7 @@ from fastapi import APIRouter, Request, Response
 
 from splitserve.gateway.errors import ApiError, JsonResponse
 from splitserve.gateway.limits.request_scope import get_request_scope
+from splitserve.gateway.limits.work_queue import get_work_queue
 from splitserve.gateway.openai import requests
 from splitserve.gateway.openai.conversation import restore_messages
 from splitserve.gateway.openai.response_encoder import ResponseEncoder
@@ -100,7 +101,7 @@ class ResponseRoutes:
                 request, body, options, generation, tokenizer.name, chat=True, response=metadata
             )
 
-        previous_id = await request_scope.run_in_thread(parse_previous_id)
+        previous_id = await get_work_queue(request).run_call(parse_previous_id)
         context_length = await self._pool.get_context_length()
         history = [] if previous_id is None else await self._fetch_history(request, previous_id)
         history_size = sum(len(message["content"]) for message in history)
