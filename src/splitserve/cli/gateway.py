@@ -1,6 +1,5 @@
 """`splitserve gateway`."""
 
-import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -8,9 +7,6 @@ import typer
 
 from splitserve.cli import options
 from splitserve.errors import UserError
-
-# While a thread renders a template, each callback of the event loop waits this long for the GIL.
-GIL_SWITCH_INTERVAL_S = 0.0005
 
 
 def run_gateway(
@@ -60,7 +56,6 @@ def run_gateway(
         ssl_cert_file=ssl_cert_file,
         ssl_key_file=ssl_key_file,
     )
-    sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
     options.run_node(Gateway(settings, load_tokenizer(model)).run())
 
 
