@@ -126,7 +126,9 @@ def main():
     parser.add_argument("--store-mbit", type=float, default=40, help="0 for no cap")
     parser.add_argument("--peers", action=argparse.BooleanOptionalAction, default=True)
     options = parser.parse_args()
-    topology = Topology(options.shards, copy_count=2, group_count=options.groups, context_length=1)
+    topology = Topology(
+        options.shards, replication_factor=2, group_count=options.groups, context_length=1
+    )
     with contextlib.ExitStack() as stack:
         addresses = start_workers(stack, topology.slot_count, options)
         uvloop.run(time_cold_start(topology, addresses, options))

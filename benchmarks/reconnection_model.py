@@ -114,7 +114,9 @@ def run_model(
     world.engine.run_for(WARM_UP_S)
     gaps.clear()
     records = world.leader.core.membership.record.workers
-    first_copies = [worker for worker in world.workers if records[worker.worker_id].slot.copy == 0]
+    first_copies = [
+        worker for worker in world.workers if records[worker.worker_id].slot.replica_index == 0
+    ]
     for worker in world.rng.sample(first_copies, fault_count):
         inject_fault(world, worker)
         world.engine.run_for(FAULT_INTERVAL_S)

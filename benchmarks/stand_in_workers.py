@@ -27,7 +27,7 @@ class StandInGroup:
         self.workers_by_id = {}
         self.pending_step_ids = {}
         self._pipeline_time_s = 0
-        worker_count = placement.topology.shard_count * placement.topology.copy_count
+        worker_count = placement.topology.shard_count * placement.topology.replication_factor
         self._workers = [StandInWorker(self, credentials) for _ in range(worker_count)]
 
     async def run(self):

@@ -28,7 +28,9 @@ from tests.tokenlog.harness import reserve_port, run_coordinator
 CLUSTER_RECORD = ClusterRecord(
     model_fingerprint="0123456789abcdef" * 2,
     placement=Placement(
-        Topology(2, copy_count=1, group_count=1, context_length=4096, tensor_split=(1.0, 2.0)),
+        Topology(
+            2, replication_factor=1, group_count=1, context_length=4096, tensor_split=(1.0, 2.0)
+        ),
         layer_ranges=((0, 2), (2, 6)),
         required_bytes=(1000, 2000),
         block_count=64,

@@ -41,7 +41,7 @@ def create_record(shard_count=2, replica_count=2, spare_count=0):
 
 
 def create_healthy_status():
-    return ReplicaStatus("healthy", health=Health.HEALTHY, is_serving=True, is_protecting=True)
+    return ReplicaStatus("healthy", health=Health.HEALTHY, is_serving=True, is_in_sync=True)
 
 
 @dataclass

@@ -12,7 +12,7 @@ from splitserve.placement.topology import Topology
 
 def create_record(spare_count=0):
     """Return ten groups of twelve workers. Each worker's address is its id."""
-    topology = Topology(group_count=10, shard_count=6, copy_count=2, context_length=256)
+    topology = Topology(group_count=10, shard_count=6, replication_factor=2, context_length=256)
     names = map(str, range(topology.slot_count + spare_count))
     return create_cluster_record("", Placement(topology, (), (), 1), {name: name for name in names})
 

@@ -10,15 +10,17 @@ from splitserve.placement.topology import Topology
 PROFILE_MEMORY = 16 * 2**30 // 25
 
 
-def place_roverlake(memory_limits, copy_count=1, tensor_split=None):
-    topology = Topology(len(memory_limits) // copy_count, copy_count, 1, 8192, tensor_split)
+def place_roverlake(memory_limits, replication_factor=1, tensor_split=None):
+    topology = Topology(
+        len(memory_limits) // replication_factor, replication_factor, 1, 8192, tensor_split
+    )
     workers = [WorkerMemory(limit, f"worker-{i}") for i, limit in enumerate(memory_limits)]
     store = ModelStore(load_model("synthetic:roverlake"))
     return plan_placement(topology, 80, store.measure_shard, workers)
 
 
 def test_equal_workers_get_the_profile_split_and_hold_200_contexts():
-    placement = place_roverlake([PROFILE_MEMORY] * 12, copy_count=2)
+    placement = place_roverlake([PROFILE_MEMORY] * 12, replication_factor=2)
     assert [end - start for start, end in placement.layer_ranges] == [14, 14, 13, 13, 13, 13]
     assert placement.block_count * placement.block_size >= 200 * 8192
     assert max(placement.required_bytes) <= PROFILE_MEMORY

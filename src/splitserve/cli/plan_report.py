@@ -22,7 +22,7 @@ def print_plan(
     summary.add_row("Model", f"{model_name}, with {token_bytes:,} B of KV per token and layer")
     for row in (*_describe_sessions(capacity, sizes), *_describe_links(capacity, sizes)):
         summary.add_row(*row)
-    summary.add_row("Survives", _describe_tolerance(placement.topology.copy_count))
+    summary.add_row("Survives", _describe_tolerance(placement.topology.replication_factor))
     summary.add_row("Spares", str(spare_count))
     console = Console(markup=False, highlight=False, emoji=False)
     console.print(_build_shard_table(placement, sizes), summary)
@@ -57,10 +57,10 @@ def _describe_sessions(capacity: Capacity, sizes: list[ShardSize]) -> Iterator[t
         size = max(sizes, key=lambda size: size.get_total_bytes(block_count))
         missing_bytes = (block_count - capacity.placement.block_count) * size.block_bytes
         group_count = math.ceil(target_count / capacity.running_sessions_per_group)
+        worker_count = group_count * topology.shard_count * topology.replication_factor
         text = (
             f"{format_size(missing_bytes)} per worker for {target_count:,} sessions. Use "
-            f"--groups {group_count} ({group_count * topology.shard_count * topology.copy_count} "
-            "workers)"
+            f"--groups {group_count} ({worker_count} workers)"
         )
         if block_count <= MAX_BLOCK_COUNT:
             memory_limit = size.get_total_bytes(block_count) / PLANNED_MEMORY_SHARE
@@ -89,8 +89,11 @@ def _describe_links(capacity: Capacity, sizes: list[ShardSize]) -> Iterator[tupl
     yield "Restoration", text
 
 
-def _describe_tolerance(copy_count: int) -> str:
+def _describe_tolerance(replication_factor: int) -> str:
     pause = "sessions pause until the worker or a spare is ready, and no token is lost"
-    if copy_count == 1:
+    if replication_factor == 1:
         return f"no worker failure without interruption: {pause}"
-    return f"the loss of {copy_count - 1} of each shard's {copy_count} copies. Beyond that, {pause}"
+    return (
+        f"the loss of {replication_factor - 1} of each shard's {replication_factor} copies. "
+        f"Beyond that, {pause}"
+    )

@@ -45,7 +45,7 @@ def validate_topology(
     if worker_count < topology.slot_count:
         raise UserError(
             f"{count_source} {worker_count} workers, but --shards "
-            f"{topology.shard_count}, --replicas {topology.copy_count - 1} and --groups "
+            f"{topology.shard_count}, --replicas {topology.replication_factor - 1} and --groups "
             f"{topology.group_count} need {topology.slot_count}"
         )
     if topology.shard_count > model.layer_count:
@@ -57,7 +57,7 @@ def validate_topology(
             f"--ctx-size is {topology.context_length}, "
             f"but the model's context length is {model.context_length}"
         )
-    if replication == Replication.VERIFY and topology.copy_count == 1:
+    if replication == Replication.VERIFY and topology.replication_factor == 1:
         raise UserError("--replication verify needs --replicas 1 or more")
     split = topology.tensor_split
     if split and (len(split) != topology.shard_count or not all(x > 0 for x in split)):

@@ -63,7 +63,7 @@ class Group:
 
     def is_in_sync(self, replica: Replica) -> bool:
         """Return whether it could take over its shard's sessions at once."""
-        return self.get_status(replica).is_protecting
+        return self.get_status(replica).is_in_sync
 
     def can_drain(self, replica: Replica) -> bool:
         """Return whether it is unused, and its shard's remaining replicas are all in sync."""

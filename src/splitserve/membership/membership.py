@@ -170,7 +170,7 @@ class Membership:
 
     def _check_spare_count(self) -> None:
         placement = self.record.placement
-        required_count = placement.topology.shard_count * placement.topology.copy_count
+        required_count = placement.topology.shard_count * placement.topology.replication_factor
         spare_count = sum(
             self._is_available(worker)
             and not worker.record.slot

@@ -40,11 +40,12 @@ def describe_unprotected_slots(membership: Membership) -> Iterator[str]:
     protected_slots = {
         replica.slot
         for replica in membership.list_replicas()
-        if membership.get_replica_status(replica).is_protecting
+        if membership.get_replica_status(replica).is_in_sync
     }
     for slot in membership.record.list_slots():
         if slot not in workers:
-            yield f"replica {slot.copy} of shard {slot.shard} in group {slot.group} has no worker"
+            group, shard, replica_index = slot
+            yield f"replica {replica_index} of shard {shard} in group {group} has no worker"
         elif slot not in protected_slots:
             state, _ = _describe_state(membership, workers[slot])
             yield f"{workers[slot].name} is {state}"

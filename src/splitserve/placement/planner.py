@@ -64,8 +64,8 @@ class Placement(msgspec.Struct, frozen=True):
 
 def list_slots(topology: Topology, groups: Iterable[int]) -> list[Slot]:
     """Return the slots of `groups` in the order in which `--rpc` fills them."""
-    indices = product(groups, range(topology.copy_count), range(topology.shard_count))
-    return [Slot(group, shard, copy) for group, copy, shard in indices]
+    indices = product(groups, range(topology.replication_factor), range(topology.shard_count))
+    return [Slot(group, shard, replica) for group, replica, shard in indices]
 
 
 def plan_placement(

@@ -7,15 +7,15 @@ from enum import StrEnum
 
 
 class Replication(StrEnum):
-    # Each copy serves a share of the sessions, and streams their KV to the other copies.
+    # Each replica serves a share of the sessions, and streams their KV to the other replicas.
     STREAM = "stream"
-    # Only the first copy serves. That halves the CPU use and a failure leaves the rate unchanged,
-    # but the rate is lower. Choose it when the other copies are on slower or shared machines.
+    # Only the first replica serves. That halves the CPU use and a failure keeps the same rate,
+    # but the rate is lower. Choose it when the other replicas are on slower or shared machines.
     STANDBY = "standby"
-    # Every copy runs every step and the first result wins, so a failure needs no detection. It
+    # Every replica runs every step and the first result wins, so a failure needs no detection. It
     # doubles the work. Choose it for a light load that needs the shortest stalls.
     MIRROR = "mirror"
-    # As `mirror`, but a token waits until the copies agree. Choose it if a worker might miscompute.
+    # As `mirror`, but a token waits until all agree. Choose it if a worker might miscompute.
     VERIFY = "verify"
     # No KV is copied, which saves link bytes, but a failover recomputes whole contexts and can
     # exceed the 10 s promise. Choose it for short contexts on slow links.

@@ -11,20 +11,23 @@ class Topology(msgspec.Struct, frozen=True):
     """The inputs of placement. Changing one makes the next coordinator place the model again."""
 
     shard_count: int
-    copy_count: int
+    # All replicas of a shard, which is `--replicas` + 1. Stored records use the other name.
+    replication_factor: int = msgspec.field(name="copy_count")
     group_count: int
     context_length: int
     tensor_split: tuple[float, ...] | None = None
 
     @property
     def slot_count(self) -> int:
-        return self.shard_count * self.copy_count * self.group_count
+        return self.shard_count * self.replication_factor * self.group_count
 
 
 GroupMode = Literal["active", "draining", "removed"]
 
 
 class Slot(NamedTuple):
+    """The position of one replica in the cluster."""
+
     group: int
     shard: int
-    copy: int
+    replica_index: int

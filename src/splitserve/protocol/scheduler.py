@@ -141,7 +141,7 @@ class ReplicaStatus(msgspec.Struct, array_like=True, gc=False):
     lag_tokens: int = 0
     is_reachable: bool = True
     is_serving: bool = False  # Routes may cross it.
-    is_protecting: bool = False  # It could take over its shard's sessions at once.
+    is_in_sync: bool = False  # It could take over its shard's sessions at once.
     is_used: bool = False  # A sequence or a step is routed through it.
     has_exclusive_kv: bool = False  # Evaluated only while it is down.
 

@@ -50,7 +50,7 @@ class ReplicaSet(dict[int, Replica]):
     @property
     def has_all_inventories(self) -> bool:
         inventory_count = sum(replica.has_inventory for replica in self.values())
-        return inventory_count >= self._topology.shard_count * self._topology.copy_count
+        return inventory_count >= self._topology.shard_count * self._topology.replication_factor
 
     def list_sources(self, shard: int) -> list[int]:
         """Return the shard's copies whose KV is known and reachable."""
@@ -62,7 +62,7 @@ class ReplicaSet(dict[int, Replica]):
             and self._detector.get_health(worker_id) < Health.DOWN
         ]
 
-    def is_protecting(self, worker_id: int) -> bool:
+    def is_in_sync(self, worker_id: int) -> bool:
         """Return whether the worker could take over its shard's sessions at once."""
         replica = self.get(worker_id)
         is_complete = replica is not None and replica.has_weights and not replica.is_restoring
@@ -80,7 +80,7 @@ class ReplicaSet(dict[int, Replica]):
         def create_candidate(worker_id: int) -> Candidate:
             replica, health = self[worker_id], self._detector.get_health(worker_id)
             cost = HEALTH_COSTS[health] + replica.is_draining * DRAINING_COST
-            return Candidate(worker_id, replica.slot.copy, cost)
+            return Candidate(worker_id, replica.slot.replica_index, cost)
 
         shards = range(self._topology.shard_count)
         stages = [list(map(create_candidate, self.list_servers(shard))) for shard in shards]
@@ -88,7 +88,7 @@ class ReplicaSet(dict[int, Replica]):
             link: HEALTH_COSTS[state.health_state.health]
             for link, state in self._detector.links.items()
         }
-        return Router(stages, link_costs, self._topology.copy_count)
+        return Router(stages, link_costs, self._topology.replication_factor)
 
     def skip_repairs(self) -> None:
         for replica in self.values():
@@ -112,7 +112,7 @@ class ReplicaSet(dict[int, Replica]):
                 state = "lags behind" if replica.is_restoring else "has caught up with"
                 logger.info("%s %s its shard's KV", replica.name, state)
             if replica.lag_tokens and self._detector.get_health(worker_id) < Health.DOWN:
-                list_blocks = partial(list_blocks_by_priority, replica.slot.copy)
+                list_blocks = partial(list_blocks_by_priority, replica.slot.replica_index)
                 yield worker_id, catch_up.plan_fetch(worker_id, list_blocks)
 
     def list_servers(self, shard: int) -> list[int]:

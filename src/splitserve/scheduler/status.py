@@ -45,7 +45,7 @@ def _describe_replica(group: ReplicaGroup, members: GroupMembers, worker_id: int
         shard = replica.slot.shard
         status.lag_tokens = replica.lag_tokens
         status.is_serving = worker_id in group.replicas.list_servers(shard)
-        status.is_protecting = group.replicas.is_protecting(worker_id)
+        status.is_in_sync = group.replicas.is_in_sync(worker_id)
         status.is_used = group.scheduler.uses_worker(worker_id)
         if status.health == Health.DOWN:
             status.has_exclusive_kv = group.replicas.has_exclusive_kv(worker_id, shard)
