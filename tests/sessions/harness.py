@@ -78,8 +78,8 @@ class ManagerHarness:
         """Report a token of the assignment `start`, and with the first one, its confirmation."""
         output = GroupOutput(BLOCK_COUNT - 1)
         if position == len(start.token_ids) + 1:
-            output.cached_counts[start.run_id] = 0
-        output.add_token(start.run_id, start.tag, position, token_id)
+            output.cached_counts[start.assignment_id] = 0
+        output.add_token(start.assignment_id, start.tag, position, token_id)
         self.send_group_message(index, output)
 
     def commit_entries(self):

@@ -54,7 +54,7 @@ def test_declined_session_is_logged_and_waits_for_free_blocks():
     harness = ManagerHarness()
     harness.open_session(0)
     [(_, start)] = harness.list_starts()
-    harness.send_group_message(0, GroupOutput(0, declined_run_ids=[start.run_id]))
+    harness.send_group_message(0, GroupOutput(0, declined_assignment_ids=[start.assignment_id]))
     harness.advance_time(1)
     assert isinstance(harness.replies[0], SessionSnapshot)
     assert len(harness.list_starts()) == 1
@@ -72,10 +72,10 @@ def test_large_request_starts_despite_a_steady_backlog_of_small_ones():
         harness.open_session(channel)
 
     for finished_count in range(1, 2 * large_block_count + 1):
-        run_ids = [start.run_id for _, start in harness.list_starts()]
-        output = GroupOutput(BLOCK_COUNT - len(run_ids) + finished_count)
-        output.cached_counts = dict.fromkeys(run_ids, 0)
-        output.finish_reasons = {run_ids[finished_count - 1]: "stop"}
+        assignment_ids = [start.assignment_id for _, start in harness.list_starts()]
+        output = GroupOutput(BLOCK_COUNT - len(assignment_ids) + finished_count)
+        output.cached_counts = dict.fromkeys(assignment_ids, 0)
+        output.finish_reasons = {assignment_ids[finished_count - 1]: "stop"}
         harness.send_group_message(0, output)
         harness.advance_time(0.01)
     started_ids = [int(start.request.session_id) for _, start in harness.list_starts()]
@@ -89,7 +89,7 @@ def test_migrated_session_ignores_the_output_of_its_old_group():
     harness.advance_time(MIGRATION_DELAY_S + 0.1)
     new_index, new_start = harness.list_starts()[-1]
     assert (new_index, new_start.token_ids) == (1 - index, [7])
-    assert (index, StopSequence(start.run_id)) in harness.commands
+    assert (index, StopSequence(start.assignment_id)) in harness.commands
     harness.generate_token(index, start, position=2, token_id=8)
     harness.generate_token(new_index, new_start, position=2, token_id=9)
     entries = [entry for entry in harness.entries if isinstance(entry, TokensAppended)]
@@ -114,7 +114,7 @@ def test_session_is_stopped_and_unloaded_after_its_gateway_disconnects():
     harness.advance_time(DETACH_TIMEOUT_S / 2)
     assert harness.manager.admission.running
     harness.advance_time(DETACH_TIMEOUT_S)
-    assert harness.commands[-1] == (0, StopSequence(start.run_id))
+    assert harness.commands[-1] == (0, StopSequence(start.assignment_id))
     assert not harness.manager.table.is_loaded(start.tag)
 
 
@@ -168,7 +168,7 @@ def test_exception_while_serving_a_request_refuses_only_that_request(monkeypatch
 
     def open_and_confirm_session(channel):
         harness.open_session(channel)
-        cached_counts = {start.run_id: 0 for _, start in harness.list_starts()}
+        cached_counts = {start.assignment_id: 0 for _, start in harness.list_starts()}
         harness.send_group_message(0, GroupOutput(10, cached_counts))
         harness.commit_entries()
 

@@ -58,14 +58,14 @@ class RemoveReplica(Message):
 
 
 class StartSequence(Message):
-    run_id: int  # New for each start, so that the output of a stopped run can be ignored.
+    assignment_id: int  # New for each start, so that output from before a stop is ignored.
     tag: int
     request: SessionRequest
     token_ids: list[int]  # Generated so far.
 
 
 class StopSequence(Message):
-    run_id: int
+    assignment_id: int
 
 
 class LabelBlocks(Message):
@@ -94,20 +94,20 @@ class BlocksAdopted(Message):
 
 
 class GroupOutput(Message):
-    """What happened to the group's runs since the last output, to be applied in field order."""
+    """What happened to the assignments since the last output, to be applied in field order."""
 
     available_block_count: int = 0
-    cached_counts: dict[int, int] = {}  # By the id of each run that started.
-    run_ids: list[int] = []  # These four are columns, with one row for each token.
+    cached_counts: dict[int, int] = {}  # By the id of each assignment that started.
+    assignment_ids: list[int] = []  # These four are columns, with one row for each token.
     tags: list[int] = []
     positions: list[int] = []
     token_ids: list[int] = []
     logprobs: dict[int, bytes] = {}  # By row, for the tokens that have them.
-    finish_reasons: dict[int, FinishReason] = {}  # By run id.
-    declined_run_ids: list[int] = []  # These are over, because the pool is too full for them.
+    finish_reasons: dict[int, FinishReason] = {}  # By assignment id.
+    declined_assignment_ids: list[int] = []  # Ended, because the pool is too full for them.
 
-    def add_token(self, run_id: int, tag: int, position: int, token_id: int) -> None:
-        self.run_ids.append(run_id)
+    def add_token(self, assignment_id: int, tag: int, position: int, token_id: int) -> None:
+        self.assignment_ids.append(assignment_id)
         self.tags.append(tag)
         self.positions.append(position)
         self.token_ids.append(token_id)

@@ -39,8 +39,8 @@ class GroupCore:
         self.members = GroupMembers(self.group, effects)
         self._effects = effects
         self._limits = ModelLimits(start.vocab_size, placement.topology.context_length)
-        self._sequences: dict[int, Sequence] = {}  # By run id.
-        self._run_ids: dict[Sequence, int] = {}
+        self._sequences: dict[int, Sequence] = {}  # By assignment id.
+        self._assignment_ids: dict[Sequence, int] = {}
         self._lease_end = 0.0
         self._output = messages.GroupOutput()
         self._is_output_urgent = False
@@ -108,16 +108,16 @@ class GroupCore:
 
     def _apply_command(self, command: messages.GroupCommand) -> None:
         match command:
-            case messages.StartSequence(run_id, tag, request, token_ids):
+            case messages.StartSequence(assignment_id, tag, request, token_ids):
                 try:
                     new_sequence = Sequence(tag, request, token_ids)
                 except Exception:  # This interprets the request, and changes no shared state.
                     logger.exception("session %s cannot start", request.session_id)
-                    self._report_failure(run_id)
+                    self._report_failure(assignment_id)
                 else:
-                    self._start_sequence(run_id, new_sequence)
-            case messages.StopSequence(run_id):
-                if sequence := self._sequences.get(run_id):
+                    self._start_sequence(assignment_id, new_sequence)
+            case messages.StopSequence(assignment_id):
+                if sequence := self._sequences.get(assignment_id):
                     self._remove_sequence(sequence)
             case messages.RenewLease(duration_s):
                 self._lease_end = self._clock.now + duration_s
@@ -164,17 +164,19 @@ class GroupCore:
         output = self._output
         for sequence, outcome in self.group.handle_result(worker_id, result):
             if outcome is Outcome.AGREED:
-                run_id = self._run_ids[sequence]
+                assignment_id = self._assignment_ids[sequence]
                 if sequence.logprob_bytes:
                     output.logprobs[len(output.token_ids)] = sequence.last_logprobs
-                output.add_token(run_id, sequence.tag, sequence.position, sequence.tokens[-1])
+                output.add_token(
+                    assignment_id, sequence.tag, sequence.position, sequence.tokens[-1]
+                )
                 if finish_reason := sequence.finish_reason:
-                    output.finish_reasons[run_id] = finish_reason
+                    output.finish_reasons[assignment_id] = finish_reason
                     self._remove_sequence(sequence)
             elif outcome is Outcome.DISPUTED:
                 self._restart_sequences([sequence])
 
-    def _start_sequence(self, run_id: int, sequence: Sequence) -> None:
+    def _start_sequence(self, assignment_id: int, sequence: Sequence) -> None:
         group = self.group
         group.blocks.label_blocks(sequence)
         if sequence.disputed_outputs:  # Other cached blocks may be damaged too.
@@ -183,28 +185,28 @@ class GroupCore:
             match = group.blocks.index.match_prefix(sequence)
         self._is_output_urgent = True  # The client's response waits for it.
         if not group.blocks.can_allocate(sequence, match):
-            self._output.declined_run_ids.append(run_id)
+            self._output.declined_assignment_ids.append(assignment_id)
             return
         group.add_sequence(sequence, match)
-        self._sequences[run_id], self._run_ids[sequence] = sequence, run_id
-        self._output.cached_counts[run_id] = match.length
+        self._sequences[assignment_id], self._assignment_ids[sequence] = sequence, assignment_id
+        self._output.cached_counts[assignment_id] = match.length
         group.counters["prefix_cache_queries"] += len(sequence.tokens)
         group.counters["prefix_cache_hits"] += match.length
 
-    def _report_failure(self, run_id: int) -> None:
-        self._output.finish_reasons[run_id] = "error"
+    def _report_failure(self, assignment_id: int) -> None:
+        self._output.finish_reasons[assignment_id] = "error"
         self._is_output_urgent = True
 
     def _remove_sequence(self, sequence: Sequence) -> int:
-        """Return its run id."""
+        """Return its assignment id."""
         self.group.remove_sequence(sequence)
-        run_id = self._run_ids.pop(sequence)
-        del self._sequences[run_id]
-        return run_id
+        assignment_id = self._assignment_ids.pop(sequence)
+        del self._sequences[assignment_id]
+        return assignment_id
 
     def _restart_sequences(self, sequences: list[Sequence]) -> None:
         """Give running sequences new blocks in place of invalidated ones."""
-        run_ids = list(map(self._remove_sequence, sequences))
-        for run_id, sequence in zip(run_ids, sequences, strict=True):
+        assignment_ids = list(map(self._remove_sequence, sequences))
+        for assignment_id, sequence in zip(assignment_ids, sequences, strict=True):
             sequence.lane_outputs.clear()
-            self._start_sequence(run_id, sequence)
+            self._start_sequence(assignment_id, sequence)

@@ -106,7 +106,7 @@ class SessionManager:
             case GroupOutput():
                 self.admission.confirm_assignments(group, message)
                 self.table.handle_output(message)
-                self.admission.requeue_declined_sessions(message.declined_run_ids)
+                self.admission.requeue_declined_sessions(message.declined_assignment_ids)
             case GroupStatus():
                 group.record_status(message, self._clock.now)
             case BlocksAdopted(chain_lengths):

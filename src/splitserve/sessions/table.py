@@ -140,12 +140,12 @@ class SessionTable:
         for assignment_id, cached_count in output.cached_counts.items():
             if assignment := assignments.get(assignment_id):
                 self._complete_opening(assignment.session, cached_count)
-        for assignment_id in output.declined_run_ids:
+        for assignment_id in output.declined_assignment_ids:
             if assignment := assignments.get(assignment_id):
                 self._complete_opening(assignment.session)
         if output.token_ids:
             entry = TokensAppended(output.tags, output.positions, output.token_ids, output.logprobs)
-            is_current = list(map(assignments.__contains__, output.run_ids))
+            is_current = list(map(assignments.__contains__, output.assignment_ids))
             self._append_tokens(entry.select_rows(is_current))
         for assignment_id, reason in output.finish_reasons.items():
             if assignment := assignments.get(assignment_id):
@@ -371,7 +371,9 @@ class SessionTable:
     ) -> None:
         """Reply with the committed state, up to `LOGPROB_PAGE_SIZE` beyond the gateway's copy."""
         tag = session.tag
-        known_position = command.known_position if _is_known(command, session) else 0
+        is_known, known_position = False, 0
+        if _is_known(command, session):
+            is_known, known_position = True, command.known_position
         position, logprobs = self._positions[tag], bytearray()
         if subscribe and session.logprob_bytes:
             position = min(position, known_position + LOGPROB_PAGE_SIZE // session.logprob_bytes)
@@ -381,7 +383,7 @@ class SessionTable:
         token_ids = session.copy_token_ids(position)
         finish_reason = None if is_partial else session.finish_reason
         reasons = finish_reason, None if finish_reason else self._find_pause_reason(session)
-        if _is_known(command, session):
+        if is_known:
             update = SessionUpdate(
                 channel.number, position, token_ids, *reasons, bytes(logprobs) or None, is_partial
             )
