@@ -25,10 +25,17 @@ def attend_to_context(context, hidden_state):
     return xxh3_64_intdigest(context, seed=hidden_state)
 
 
-def sample_token(hidden_state, sampling):
+def compute_mask(grammar, token_ids):
+    """Return a stand-in that depends on the grammar and on every token, or None for a failure."""
+    if grammar == f"fails after {len(token_ids)}":
+        return None
+    return grammar.encode() + bytes(list(token_ids)) if grammar else b""
+
+
+def sample_token(hidden_state, sampling, mask=b""):
     """Like the real sampler, this depends on the record's token ids but not on their order."""
     canonical = sampling[:HEADER_BYTES] + bytes(sorted(sampling[HEADER_BYTES:]))
-    return xxh3_64_intdigest(canonical, seed=hidden_state) % VOCAB_SIZE
+    return xxh3_64_intdigest(canonical + mask, seed=hidden_state) % VOCAB_SIZE
 
 
 def compute_logprobs(token_id, position, size):
@@ -47,7 +54,10 @@ def generate_reference(request, shard_count):
             record = request.sampling.encode(array("i", request.prompt))
             if request.sampling.has_penalties:
                 record += array("i", generated).tobytes()
-            generated.append(sample_token(hidden_state, record))
+            mask = compute_mask(request.sampling.grammar, generated)
+            if mask is None:
+                break
+            generated.append(sample_token(hidden_state, record, mask))
             if len(generated) < request.max_tokens and generated[-1] not in request.stop_token_ids:
                 tokens.append(generated[-1])
     return generated
@@ -84,7 +94,8 @@ class HashDevice:
             return array("Q", outputs).tobytes()
         token_ids, logprobs = array("i"), b""
         for row, record in zip(batch.output_rows, batch.sampling, strict=True):
-            token_ids.append(sample_token(outputs[row], record))
+            mask = batch.masks.get(len(token_ids), b"")
+            token_ids.append(sample_token(outputs[row], record, mask))
             size = join_records([record], VOCAB_SIZE).logprob_bytes
             logprobs += compute_logprobs(token_ids[-1], batch.positions[row], size)
         return token_ids.tobytes() + logprobs

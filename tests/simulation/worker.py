@@ -6,9 +6,11 @@ from splitserve.protocol.peer import KvAppend, KvReadReply
 from splitserve.protocol.worker import Configure, Step, StepResult
 from splitserve.worker.core import KV_STREAM_DELAY_S, TICK_INTERVAL_S, WorkerCore
 from splitserve.worker.fencing import Origin
-from splitserve.worker.interface import RunResult
+from splitserve.worker.interface import MASK_TIMEOUT_S, RunResult
 from tests.simulation.engine import Process
-from tests.simulation.model import HashDevice, create_layout
+from tests.simulation.model import HashDevice, compute_mask, create_layout
+
+MASK_DURATIONS_S = (0.0005,) * 8 + (0.01, 0.06)
 
 
 def alter_message(message):
@@ -94,6 +96,19 @@ class SimulatedWorker(Process):
         peer = self.world.workers[worker_id]
         self.world.network.send_message(self, peer, peer.receive_peer_message, message, self.origin)
         return peer.is_alive
+
+    def submit_mask_job(self, job):
+        def finish_job():
+            job.matcher = [*(job.matcher or ()), *job.token_ids]
+            job.mask = compute_mask(job.grammar, job.matcher)
+            self.core.handle_mask_result(job, self.engine.now)
+
+        duration_s = 1.0 if job.grammar == "slow" else self.world.rng.choice(MASK_DURATIONS_S)
+        self.call_later(duration_s, finish_job)
+        if duration_s > MASK_TIMEOUT_S:
+            self.call_later(
+                MASK_TIMEOUT_S, lambda: self.core.handle_mask_timeout(job, self.engine.now)
+            )
 
     def submit_run(self, graph, batch, layer_count):
         now, replica, shard = self.engine.now, self.core.replica, self.shard

@@ -104,7 +104,8 @@ def run_coordinator(
     from splitserve.model.tokenizer import load_tokenizer
 
     addresses = parse_worker_addresses(parse_list(rpc))
-    loaded_model = load_model(model)
+    loaded_model, tokenizer = load_model(model), load_tokenizer(model)
+    loaded_model.vocabulary = tokenizer.encoded_vocabulary
     max_context_length = loaded_model.config.context_length
     group_command = [sys.executable, "-P", "-m", "splitserve.cli.group_process"]
     if credentials:
@@ -134,4 +135,4 @@ def run_coordinator(
         group_command=group_command,
     )
     config.validate_against(loaded_model.config)
-    run_node(CoordinatorServer(config, loaded_model, load_tokenizer(model).fingerprint).run())
+    run_node(CoordinatorServer(config, loaded_model, tokenizer.fingerprint).run())

@@ -59,7 +59,9 @@ def _list_layer_tensors(config: ModelConfig, layer: int) -> Shapes:
     return shapes
 
 
-def build_graph(config: ModelConfig, layers: range, weights: Mapping[str, ops.Weight]) -> ops.Graph:
+def build_graph(
+    config: ModelConfig, layers: range, weights: Mapping[str, ops.Weight], vocabulary: bytes
+) -> ops.Graph:
     """Return the graph of `layers`. The first shard embeds token ids and the last one samples."""
     graph = ops.Graph()
 
@@ -101,5 +103,5 @@ def build_graph(config: ModelConfig, layers: range, weights: Mapping[str, ops.We
     if layers.stop == config.layer_count:
         normalized = add_norm(graph.add_op(ops.SelectRows(hidden)), FINAL_NORM)
         logits = add_linear(normalized, EMBEDDING if config.has_tied_head else HEAD)
-        graph.add_op(ops.Sample(logits))
+        graph.add_op(ops.Sample(logits, vocabulary))
     return graph

@@ -35,6 +35,7 @@ class Model:
         self.name = name
         # A stored head overrides `config`. The fingerprint covers it through `content_id`.
         self.config = replace(config, has_tied_head=f"{llama.HEAD}.weight" not in tensors)
+        self.vocabulary = b""  # `Tokenizer.encoded_vocabulary`, if the graph must apply grammars.
         self._tensors = tensors
         self._layer_bytes = layer_bytes
         # The log stores the fingerprint, so it must depend on the model and not on this program.
@@ -74,7 +75,7 @@ class Model:
         return Shard(
             tuple(buffers.values()),
             KvLayout(block_count, block_size, len(layers), config.kv_head_count, config.head_size),
-            encode_graph(llama.build_graph(config, layers, weights)),
+            encode_graph(llama.build_graph(config, layers, weights, self.vocabulary)),
         )
 
 

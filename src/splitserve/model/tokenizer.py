@@ -17,6 +17,7 @@ from splitserve.model.gguf.header import GgufFile
 from splitserve.model.gguf.vocabulary import Vocabulary
 from splitserve.model.text_encoder import TextEncoder
 from splitserve.model.tokenizer_files import TokenizerFiles
+from splitserve.tensor.grammar import encode_vocabulary
 
 logger = logging.getLogger(__name__)
 
@@ -96,6 +97,10 @@ class Tokenizer:
         for spelling, token_id in self.special_ids.items():
             if token_id < self.vocab_size:
                 self._spellings[token_id] = spelling.encode()
+        # A grammar ends with an EOS token.
+        self.encoded_vocabulary = (
+            encode_vocabulary(self._token_bytes, self.eos_token_ids) if self.eos_token_ids else b""
+        )
 
     def encode_text(self, text: str, *, add_special_tokens: bool = True) -> list[int]:
         """Encode a raw prompt, which may spell special tokens. `add_special_tokens` adds BOS."""

@@ -216,7 +216,24 @@ class SamplingDelta(Record, frozen=True):
     data: bytes  # The bytes to append or, without a base, the whole record compressed by zlib.
 
 
-class Step(Message):
+class ConstraintDelta(Record, frozen=True):
+    """Generated tokens for the grammar state that the route's last worker caches under `key`."""
+
+    key: int
+    position: int  # Of the first of `token_ids`.
+    token_ids: bytes  # int32. The input of a chained row is absent: the worker has sampled it.
+    grammar: bytes | None = None  # Compressed by zlib. It starts a new state at `position`.
+
+
+class MaskStatus(IntEnum):
+    """Why a constrained row was sampled without its mask, which makes its output invalid."""
+
+    PENDING = -1  # The row is repeated.
+    UNKNOWN = -2  # The row is repeated with its grammar and all generated tokens.
+    FAILED = -3  # The grammar exceeded a resource limit or allows no token.
+
+
+class Step(Message, omit_defaults=True):
     """A micro-batch. Each worker on `route` replaces `inputs` with its output and forwards it.
 
     A segment may depend on an earlier segment of the same step.
@@ -234,6 +251,8 @@ class Step(Message):
     inputs: bytes
     trace: bytes | None = None
     is_chainable: bool = False  # The last worker sends the token ids to the first one too.
+    # By index in `sampling`.
+    constraints: dict[int, ConstraintDelta] = msgspec.field(default_factory=dict)
 
 
 class StepResult(Message, omit_defaults=True):
@@ -244,6 +263,16 @@ class StepResult(Message, omit_defaults=True):
     outputs: bytes  # One int32 token id per sampled segment.
     trace: bytes | None = None  # Digests, as [hop][output], if the step had a trace.
     logprobs: bytes | None = None  # Of the sampled segments that request them, concatenated.
+    # For each of `Step.constraints`: the position whose mask was applied, or a `MaskStatus`.
+    mask_positions: dict[int, int] = msgspec.field(default_factory=dict)
+
+    def has_output(self, index: int, position: int) -> bool:
+        """Return whether output `index` is the token that follows `position`.
+
+        A chained step that runs twice can repeat a row in only one of the runs, so the sender and
+        the receiver of a result may disagree on the position of a constrained row.
+        """
+        return self.mask_positions.get(index, position) == position
 
 
 class ChainedStep(Message):
@@ -258,13 +287,24 @@ class ChainedStep(Message):
     sources: dict[int, dict[int, int]]
 
     def apply_result(self, result: StepResult) -> "ChainedStep":
-        """Return the step with the inputs that `result` provides, and without that source."""
+        """Return the step with the inputs that `result` provides, and without that source.
+
+        A row whose source output is invalid moves back by one position, and so repeats the source
+        row. Its placeholder input is that row's token.
+        """
         if result.step_id not in self.sources:
             return self
         step, sources = self.step, self.sources.copy()
         if output_indices := sources.pop(result.step_id):
             inputs, token_ids = array("i", step.inputs), array("i", result.outputs)
             for row, output_index in output_indices.items():
+                if output_index in result.mask_positions:
+                    segments = np.frombuffer(step.segments, SEGMENT).copy()
+                    segment = segments[segments["row_count"].cumsum().searchsorted(row, "right")]
+                    segment["position"] -= 1
+                    if not result.has_output(output_index, segment["position"]):
+                        step = msgspec.structs.replace(step, segments=segments.tobytes())
+                        continue
                 inputs[row] = token_ids[output_index]
             step = msgspec.structs.replace(step, inputs=inputs.tobytes())
         return ChainedStep(step, sources)

@@ -61,7 +61,6 @@ class ReplicaGroup:
         generations = GenerationCounter(epoch, generation_offset, start.min_valid_generation)
         self.counters: Counter[str] = Counter()
         self.defects: dict[int, str] = {}  # Workers found to be wrong, for the caller to fence.
-        self.failed_sequences: list[Sequence] = []  # Out of retries, for the caller to end.
         self._clock = clock
         self._effects = effects
         self._replication = settings.replication
@@ -89,6 +88,7 @@ class ReplicaGroup:
             builder,
             self.counters,
         )
+        self.failed_sequences = self.scheduler.failed_sequences  # For the caller to end.
         self._block_scan: BlockScan | None = BlockScan(inventory, generations)
         self._scan_timer = IntervalTimer(clock, SCAN_INTERVAL_S)
         self._unsent_copies: list[BlockCopy] = []

@@ -9,14 +9,16 @@ from collections.abc import Iterable, Iterator
 
 from splitserve.clock import Clock
 from splitserve.placement.replication import Replication
-from splitserve.protocol.worker import ChainedStep, Route, Step, StepResult
+from splitserve.protocol.worker import ChainedStep, MaskStatus, Route, Step, StepResult
 from splitserve.scheduler.batching.depth import PipelineDepth
 from splitserve.scheduler.batching.pipeline import (
     IDLE_TOKEN_BUDGET,
     MAX_DECODE_ROWS,
     PREFILL_AGING_S,
     TOKEN_BUDGET,
+    Chunk,
     Cursor,
+    PendingOutput,
     Pipeline,
 )
 from splitserve.scheduler.batching.step_builder import IssuedStep, StepBuilder
@@ -50,6 +52,7 @@ class Scheduler:
         # By sequence and lane. The sequence that is longest without a token comes first.
         self.cursors: dict[Sequence, dict[int, Cursor]] = {}
         self.steps: dict[int, IssuedStep] = {}  # Those whose replies are accepted.
+        self.failed_sequences: list[Sequence] = []  # They cannot continue; the caller ends them.
         self._clock = clock
         self._inventory = inventory
         self._detector = detector
@@ -130,12 +133,18 @@ class Scheduler:
         self._retire_step(step.pipeline, result.step_id, has_result=True)
         step.pipeline.apply_result(result)
         self._inventory.apply_step(step.message.route, step.message.segments)
+        unmasked_chunks = step.list_unmasked_chunks(result)
+        for index, chunk in unmasked_chunks:
+            step.pipeline.repeat_row(chunk, PendingOutput(result.step_id, index))
         first_chunk = step.chunks[0]
         if 0 < first_chunk.cursor.isolated_end <= first_chunk.end:
             self._end_isolation(first_chunk.cursor)
-        for (cursor, _, end, _, _), output in outputs:
-            if cursor.sequence in self.cursors and end == len(cursor.sequence.tokens):
-                yield cursor.sequence, output
+        for chunk, output in outputs:
+            if self._is_awaited(chunk):
+                yield chunk.cursor.sequence, output
+        for index, chunk in unmasked_chunks:
+            if self._is_awaited(chunk):
+                self._apply_mask_status(chunk.cursor, result.mask_positions[index])
 
     def abandon_steps(self, step_ids: Iterable[int]) -> None:
         """Ignore these steps' results. Their sequences wait for `reroute_sequences`."""
@@ -152,6 +161,16 @@ class Scheduler:
         for cursor in self.list_cursors():
             if cursor.pipeline and worker_id in cursor.pipeline.route:
                 self._detach_cursor(cursor)
+
+    def _is_awaited(self, chunk: Chunk) -> bool:
+        sequence = chunk.cursor.sequence
+        return sequence in self.cursors and chunk.end == len(sequence.tokens)
+
+    def _apply_mask_status(self, cursor: Cursor, status: int) -> None:
+        if status == MaskStatus.UNKNOWN:
+            cursor.constraint_key = None
+        elif status == MaskStatus.FAILED and cursor.sequence not in self.failed_sequences:
+            self.failed_sequences.append(cursor.sequence)
 
     def _end_isolation(self, cursor: Cursor) -> None:
         self._isolation.release_sequence(cursor.sequence)

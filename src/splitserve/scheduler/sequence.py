@@ -54,6 +54,7 @@ class Sequence:
         # If set, a row's sampling input depends on all of the generated tokens before it.
         self.has_penalties = request.sampling.has_penalties
         self.has_long_sampling = self.has_penalties or bool(request.sampling.logit_bias)
+        self.is_constrained = bool(request.sampling.grammar)
         self.logprob_bytes = request.sampling.logprob_bytes
         self.last_logprobs = b""  # Of the last token, if this run generated it.
         self.prompt_length = len(self.tokens)

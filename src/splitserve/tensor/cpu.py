@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from splitserve.tensor import self_test, validation
 from splitserve.tensor.device import Batch, DeviceError, KvLayout
 from splitserve.tensor.executor import Executor
+from splitserve.tensor.grammar import Matcher
 from splitserve.tensor.graph import hash_graph
 from splitserve.tensor.kv_pool import KvPool
 from splitserve.tensor.lowering import Program, lower_graph
@@ -102,6 +103,12 @@ class CpuDevice:
         if program is None:
             raise DeviceError(f"graph {digest!r} is not registered")
         return self._executor.run_program(program, batch)
+
+    def create_matcher(self, digest: str, grammar: str) -> Matcher:
+        program = self._programs.get(digest)
+        if program is None or program.grammar_vocabulary is None:
+            raise DeviceError(f"graph {digest!r} is not registered, or has no vocabulary")
+        return Matcher(program.grammar_vocabulary, grammar)
 
     def run_self_test(self) -> str:
         return self_test.compute_digest(CpuDevice(self_test.MEMORY_BYTES, self._thread_count))

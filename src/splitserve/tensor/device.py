@@ -1,12 +1,14 @@
 """The interface between a worker and the hardware that runs its graphs."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import Protocol
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
+
+from splitserve.tensor.grammar import Matcher
 
 BLOCK_SIZE = 256  # Tokens per KV block.
 
@@ -47,6 +49,8 @@ class Batch:
     write_mask: NDArray[np.bool_]  # [row]; False where the pool already holds the row's KV
     output_rows: NDArray[np.int32]  # The rows to sample, if the graph samples.
     sampling: Sequence[bytes]  # Per output row: `SamplingParams.encode()`.
+    # By index in `output_rows`: one bit per token, which is 0 if the token must not be sampled.
+    masks: Mapping[int, bytes] = field(default_factory=dict)
 
 
 class Device(Protocol):
@@ -98,6 +102,9 @@ class Device(Protocol):
         Return the float32 hidden state per row, or the int32 token id per output row followed by
         the log probabilities of the rows that request them.
         """
+
+    def create_matcher(self, digest: str, grammar: str) -> Matcher:
+        """Compile `grammar` for a graph's vocabulary, on any thread, or raise `GrammarError`."""
 
     def run_self_test(self) -> str:
         """Return a digest of every op's output on fixed inputs. It also compiles the kernels."""

@@ -41,7 +41,8 @@ class Executor:
         _check_shapes(program, batch)
         row_count, output_count = len(batch.positions), len(batch.output_rows)
         table_count, table_length = batch.block_tables.shape
-        records = join_records(batch.sampling if program.logit_count else (), program.logit_count)
+        sampling_records = batch.sampling if program.logit_count else ()
+        records = join_records(sampling_records, program.logit_count, batch.masks)
         # A private copy: the caller cannot change an index between its check and its use.
         arrays = (
             bytes(batch.inputs),

@@ -108,6 +108,7 @@ class Sample(_Op):
     """
 
     logits: int
+    vocabulary: bytes = b""  # From `grammar.encode_vocabulary`. Constrained rows need it.
 
 
 Op = Input | Embedding | RmsNorm | Matmul | Rope | Attention | SwiGlu | Add | SelectRows | Sample

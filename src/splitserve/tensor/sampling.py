@@ -9,7 +9,7 @@ A record is `_GREEDY_RECORD`, or `_BASE` alone, or an extended record:
 import math
 import struct
 from array import array
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -41,6 +41,7 @@ class SamplingParams(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unk
     repetition_penalty: float = 1.0  # This one counts the prompt too.
     logit_bias: tuple[tuple[int, float], ...] = ()  # (token id, bias)
     top_logprobs: int | None = None  # None returns no log probability, 0 only the sampled token's.
+    grammar: str = ""  # For `grammar.Matcher`. It reaches the device as masks, not in the record.
 
     @property
     def has_penalties(self) -> bool:
@@ -87,8 +88,9 @@ def decode_logprobs(data: bytes) -> TokenLogprobs:
 class SamplingInput(NamedTuple):
     """The records of a batch, as the kernel reads them.
 
-    `data` starts with three int32 values per row: the offset and the size of its record, and the
-    offset of its log probabilities. An extended record is followed by scratch memory of its size.
+    `data` starts with four int32 values per row: the offset and the size of its record, the offset
+    of its log probabilities, and that of its mask or 0. An extended record is followed by scratch
+    memory of its size.
     """
 
     data: bytes
@@ -96,10 +98,12 @@ class SamplingInput(NamedTuple):
     logprob_bytes: int
 
 
-def join_records(records: Sequence[bytes], logit_count: int) -> SamplingInput:
+def join_records(
+    records: Sequence[bytes], logit_count: int, masks: Mapping[int, bytes] | None = None
+) -> SamplingInput:
     """Validate the records, except for their token ids, and lay them out for the kernel."""
     directory, parts, token_id_arrays = array("i"), [], {}
-    offset, logprob_bytes = 12 * len(records), 0
+    offset, logprob_bytes = 16 * len(records), 0
     for index, encoded in enumerate(records):
         record = bytes(BASE_BYTES) if encoded == _GREEDY_RECORD else encoded
         _check_base(index, record)
@@ -110,6 +114,11 @@ def join_records(records: Sequence[bytes], logit_count: int) -> SamplingInput:
             token_id_arrays[f"sampling[{index}].token_ids"] = offset + start, id_count
             logprob_bytes += _count_logprob_bytes(top_logprobs) if top_logprobs >= 0 else 0
             record += bytes(len(record))
+        if masks and index in masks:
+            directory.append(offset + len(record))
+            record += _check_mask(index, masks[index], logit_count)
+        else:
+            directory.append(0)
         parts.append(record)
         offset += len(record)
     return SamplingInput(b"".join((directory, *parts)), token_id_arrays, logprob_bytes)
@@ -117,6 +126,12 @@ def join_records(records: Sequence[bytes], logit_count: int) -> SamplingInput:
 
 def _count_logprob_bytes(top_logprobs: int) -> int:
     return 4 + top_logprobs * _ALTERNATIVE.size
+
+
+def _check_mask(index: int, mask: bytes, logit_count: int) -> bytes:
+    if len(mask) != (expected_size := 4 * math.ceil(logit_count / 32)):
+        raise DeviceError(f"masks[{index}] has {len(mask)} bytes, expected {expected_size}")
+    return mask
 
 
 def _check_base(index: int, record: bytes) -> None:

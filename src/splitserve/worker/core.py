@@ -18,7 +18,7 @@ from splitserve.protocol.worker import (
 from splitserve.tensor.device import KvLayout
 from splitserve.worker.execution.step_queue import StepQueue
 from splitserve.worker.fencing import Membership, Origin
-from splitserve.worker.interface import Effects, KvStorage, RunResult
+from splitserve.worker.interface import Effects, KvStorage, MaskJob, RunResult
 from splitserve.worker.kv.blocks import BlockTable
 from splitserve.worker.kv.cache import KvCache
 from splitserve.worker.replica import KvReplica
@@ -118,6 +118,14 @@ class WorkerCore:
         """Call `stream_kv` `KV_STREAM_DELAY_S` later."""
         self.served_at = now
         self._steps.finish_step(result, self.replica, now)
+        self._steps.submit_steps(self.replica, now)
+
+    def handle_mask_result(self, job: MaskJob, now: float) -> None:
+        self._steps.constraints.finish_job(job)
+        self._steps.submit_steps(self.replica, now)
+
+    def handle_mask_timeout(self, job: MaskJob, now: float) -> None:
+        job.is_late = True
         self._steps.submit_steps(self.replica, now)
 
     def stream_kv(self, now: float) -> None:

@@ -1,5 +1,6 @@
 """What the I/O-free core needs from a server or a simulator."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -9,7 +10,9 @@ from numpy.typing import NDArray
 from splitserve.protocol.peer import PeerMessage
 from splitserve.protocol.worker import WorkerEvent
 from splitserve.tensor.device import Batch, DeviceError
+from splitserve.tensor.grammar import Matcher
 
+MASK_TIMEOUT_S = 0.002  # From the start of a `MaskJob`. No step waits for it any longer.
 CHUNK_BYTES = 256 * 2**10  # What background work copies or hashes before it yields the event loop.
 
 
@@ -26,6 +29,23 @@ class RunResult:
     outputs: bytes | DeviceError
     duration_s: float
     is_overrun: bool = False
+
+
+@dataclass(slots=True, eq=False)
+class MaskJob:
+    """Advances a grammar state by `token_ids`, and computes the mask of the next token."""
+
+    key: int
+    graph: str
+    grammar: str
+    token_ids: Sequence[int] = ()
+    matcher: Matcher | None = None  # The job sets these three.
+    is_slow: bool = False
+    mask: bytes | None = None  # It stays None if the job fails.
+    is_late: bool = False
+
+    def create_successor(self, token_ids: Sequence[int]) -> "MaskJob":
+        return MaskJob(self.key, self.graph, self.grammar, token_ids, self.matcher, self.is_slow)
 
 
 class KvStorage(Protocol):
@@ -46,3 +66,9 @@ class Effects(Protocol):
 
     def submit_run(self, graph: str, batch: Batch, layer_count: int) -> None:
         """Queue a graph run. Each run ends, in order, with `WorkerCore.handle_run_result`."""
+
+    def submit_mask_job(self, job: MaskJob) -> None:
+        """Start `job`, which ends with `WorkerCore.handle_mask_result`.
+
+        If it is still running after `MASK_TIMEOUT_S`, `handle_mask_timeout` comes first.
+        """

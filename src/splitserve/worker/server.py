@@ -38,8 +38,9 @@ from splitserve.worker.checkpoint.checkpointer import Checkpointer
 from splitserve.worker.commands import CommandExecutor
 from splitserve.worker.core import KV_STREAM_DELAY_S, TICK_INTERVAL_S, WorkerCore
 from splitserve.worker.execution.device_thread import DeviceThread, RunnerFactory
+from splitserve.worker.execution.mask_threads import MaskThreads
 from splitserve.worker.fencing import Origin
-from splitserve.worker.interface import CommandError, RunResult
+from splitserve.worker.interface import CommandError, MaskJob, RunResult
 from splitserve.worker.lease import ClusterLease
 from splitserve.worker.peers import PeerLinks
 from splitserve.worker.scrubber import Scrubber
@@ -77,6 +78,9 @@ class WorkerServer:
         self._peers = PeerLinks(self._endpoint)
         self._core = WorkerCore(self._endpoint.incarnation, device, self)
         self._runner = create_runner(device, self._handle_run_result)
+        self._masks = MaskThreads(
+            device, self._core.handle_mask_result, self._core.handle_mask_timeout
+        )
         self._loader = BlobLoader(store, self._anonymous_endpoint)
         weights = WeightBuffers(device)
         self._scrubber = Scrubber(self._core, device, weights, self._handle_defect)
@@ -130,6 +134,9 @@ class WorkerServer:
 
     def submit_run(self, graph: str, batch: Batch, layer_count: int) -> None:
         self._runner.submit_run(graph, batch, layer_count)
+
+    def submit_mask_job(self, job: MaskJob) -> None:
+        self._masks.submit_job(job)
 
     # Handler
 

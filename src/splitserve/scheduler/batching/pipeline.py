@@ -37,6 +37,8 @@ class Cursor:
     leader: Cursor | None = None  # It is computing blocks that this sequence shares.
     sampling_key: int | None = None  # Of the last `SamplingDelta` sent along the route,
     sampling_token_count: int = 0  # and the sequence's length at that time.
+    constraint_key: int | None = None  # Likewise for the last `ConstraintDelta`.
+    constraint_token_count: int = 0
 
     @property
     def pending_count(self) -> int:
@@ -156,6 +158,22 @@ class Pipeline:
     def apply_result(self, result: StepResult) -> None:
         self.chained_steps = [chained.apply_result(result) for chained in self.chained_steps]
 
+    def repeat_row(self, chunk: Chunk, output: PendingOutput) -> None:
+        """Run the last row of `chunk` again, because `output`, which it yielded, is invalid."""
+        cursor, position = chunk.cursor, chunk.end - 1
+        # `ChainedStep.apply_result` has turned a row that awaited `output` into the repetition.
+        next_position = position
+        for chained in self.chained_steps:
+            chunks = self.steps[chained.step.step_id]
+            for index, other in enumerate(chunks):
+                if other.source == output:
+                    chunks[index] = Chunk(cursor, position, chunk.end, is_sampled=True)
+                    next_position = chunk.end
+        is_needed = chunk.end == len(cursor.sequence.tokens)  # A mirror may have been first.
+        if cursor.pipeline is self and (is_needed or next_position == chunk.end):
+            cursor.scheduled_count = next_position
+            self.queue_next_token(cursor)
+
     def take_chained_steps(self, predicate: Callable[[ChainedStep], bool]) -> list[Step]:
         steps = [chained.step for chained in self.chained_steps if predicate(chained)]
         self.chained_steps = [chained for chained in self.chained_steps if not predicate(chained)]
@@ -212,6 +230,8 @@ def _can_chain(sequence: Sequence, position: int, block_size: int) -> bool:
         len(sequence.tokens) == position < sequence.max_length - 1
         and position < len(sequence.blocks) * block_size
         and not sequence.has_penalties
+        # It may have to repeat the row before it, which must then be in the same block.
+        and not (sequence.is_constrained and position % block_size == 0)
     )
 
 

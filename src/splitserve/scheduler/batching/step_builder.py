@@ -5,9 +5,12 @@ from dataclasses import dataclass
 
 from splitserve.protocol.ids import generate_ids
 from splitserve.protocol.validation import InvalidMessageError
-from splitserve.protocol.worker import SEGMENT, Route, Step, StepResult, pack_records
+from splitserve.protocol.worker import SEGMENT, Route, SamplingDelta, Step, StepResult, pack_records
 from splitserve.scheduler.batching.pipeline import Chunk, Pipeline
-from splitserve.scheduler.batching.sampling_encoder import encode_sampling_delta
+from splitserve.scheduler.batching.sampling_encoder import (
+    encode_constraint_delta,
+    encode_sampling_delta,
+)
 from splitserve.scheduler.sequence import Output
 
 
@@ -33,10 +36,18 @@ class IssuedStep:
             output = Output(
                 token_ids[index], chunk.cursor.lane, route, digests, logprobs[start:end]
             )
-            outputs.append((chunk, output))
+            if result.has_output(index, chunk.end - 1):
+                outputs.append((chunk, output))
         if end != len(logprobs):
             raise InvalidMessageError(f"logprobs has {len(logprobs)} bytes, expected {end}")
         return outputs
+
+    def list_unmasked_chunks(self, result: StepResult) -> list[tuple[int, Chunk]]:
+        """Return the constrained chunks whose outputs are invalid, with their output indices."""
+        if not result.mask_positions:
+            return []
+        chunks = enumerate(chunk for chunk in self.chunks if chunk.is_sampled)
+        return [(i, chunk) for i, chunk in chunks if not result.has_output(i, chunk.end - 1)]
 
 
 class StepBuilder:
@@ -48,11 +59,20 @@ class StepBuilder:
         self._step_ids = generate_ids(term)
 
     def build_step(self, route: Route, chunks: list[Chunk], epoch: int) -> Step:
-        headers, segments, sampling, inputs = [], [], [], array("i")
+        step_id, constraints = next(self._step_ids), {}
+        headers, segments, inputs = [], [], array("i")
+        sampling: list[bytes | SamplingDelta] = []
         for cursor, position, end, is_sampled, source in chunks:
             sequence = cursor.sequence
-            inputs.extend((0,) if source else sequence.tokens[position:end])
+            # The placeholder of a chained row is the token before it: see `apply_result`.
+            inputs.extend(
+                sequence.tokens[position - 1 : position]
+                if source
+                else sequence.tokens[position:end]
+            )
             if is_sampled:
+                if sequence.is_constrained:
+                    constraints[len(sampling)] = encode_constraint_delta(cursor, step_id)
                 is_long = sequence.has_long_sampling
                 sampling.append(encode_sampling_delta(cursor) if is_long else sequence.sampling)
             while position < end:
@@ -65,7 +85,7 @@ class StepBuilder:
                 segments.append((header.block, header.generation, position, row_count, has_output))
                 position += row_count
         return Step(
-            next(self._step_ids),
+            step_id,
             epoch,
             route,
             headers,
@@ -74,4 +94,5 @@ class StepBuilder:
             inputs.tobytes(),
             self._trace,
             self._is_chainable,
+            constraints,
         )

@@ -19,7 +19,8 @@ GENERATION_OFFSET_BITS = 39  # Half of a term's ids, which leaves as many for it
 def hash_inputs(model_fingerprint: str, sequence: Sequence) -> bytes:
     """Return a digest of the tenant and of all that determines the tokens of `sequence`."""
     inputs = model_fingerprint, sequence.tenant, sequence.request.prompt, sequence.sampling
-    return blake3(msgspec.msgpack.encode(inputs)).digest()
+    grammar = sequence.request.sampling.grammar.encode()
+    return blake3(msgspec.msgpack.encode(inputs) + grammar).digest()
 
 
 def hash_content(inputs_digest: bytes, ancestors: Iterable[Block]) -> bytes:

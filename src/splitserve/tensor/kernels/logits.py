@@ -1,4 +1,4 @@
-"""What an extended sampling record adds: biases, penalties and log probabilities."""
+"""Biases, penalties, token masks and log probabilities."""
 
 import numpy as np
 
@@ -34,6 +34,14 @@ def adjust_logits(logits: int, scratch: int, record: int, token_ids: int, id_cou
 
 
 @kernel
+def apply_mask(logits: int, width: int, mask: int) -> None:
+    values, words = view_float32(logits), view_int32(mask)
+    for token_id in range(width):
+        is_allowed = words[token_id >> 5] >> (token_id & 31) & 1
+        values[token_id] = values[token_id] if is_allowed else np.float32(-np.inf)
+
+
+@kernel
 def _compute_logarithm(value: float) -> float:
     """Return the natural logarithm of `value` >= 1. The C library's differs between platforms."""
     exponent = 0
@@ -46,7 +54,7 @@ def _compute_logarithm(value: float) -> float:
 
 
 @kernel
-def _select_alternatives(logits: int, width: int, pairs: int, pair_count: int) -> None:
+def select_alternatives(logits: int, width: int, pairs: int, pair_count: int) -> None:
     """Store the largest logits as (token id, logit) pairs. Among equal ones, the lower id wins."""
     ids, values = view_int32(pairs), view_float32(pairs + 4)
     for token_id in range(width):
@@ -60,18 +68,18 @@ def _select_alternatives(logits: int, width: int, pairs: int, pair_count: int) -
 
 
 @kernel
-def store_logprobs(
-    logits: int, ratios: int, width: int, largest: int, token_id: int, top_count: int, output: int
-) -> None:
-    """Store what `decode_logprobs` reads. `ratios` holds `exp(logit - largest logit)`."""
+def compute_normalizer(ratios: int, width: int) -> float:
+    """Return the logarithm of the sum of `ratios`, which holds `exp(logit - largest logit)`."""
     total = 0
     for index in range(width):
         total += int(view_float32(ratios)[index] * _FIXED_POINT_ONE)
-    normalizer = _compute_logarithm(max(total / _FIXED_POINT_ONE, 1.0))
-    values, maximum = view_float32(output), np.float64(view_float32(logits)[largest])
-    values[0] = view_float32(logits)[token_id]
-    if top_count:
-        _select_alternatives(logits, width, output + 4, top_count)
+    return _compute_logarithm(max(total / _FIXED_POINT_ONE, 1.0))
+
+
+@kernel
+def normalize_logprobs(output: int, top_count: int, maximum: float, normalizer: float) -> None:
+    """Turn the logits at `output` into what `decode_logprobs` reads."""
+    values = view_float32(output)
     for index in range(0, 2 * top_count + 1, 2):
         logprob = values[index] - maximum - normalizer
         values[index] = logprob if logprob > _MIN_LOGPROB else _MIN_LOGPROB

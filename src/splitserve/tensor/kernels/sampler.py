@@ -9,7 +9,13 @@ import math
 import numpy as np
 
 from splitserve.tensor.kernels.compiler import kernel
-from splitserve.tensor.kernels.logits import adjust_logits, store_logprobs
+from splitserve.tensor.kernels.logits import (
+    adjust_logits,
+    apply_mask,
+    compute_normalizer,
+    normalize_logprobs,
+    select_alternatives,
+)
 from splitserve.tensor.kernels.pointers import make_float, view_float32, view_int32
 from splitserve.tensor.kernels.tiles import (
     LOG2_E,
@@ -95,8 +101,10 @@ def _store_ratios(logits: int, ratios: int, width: int, largest: int, scale: flo
 
 @kernel
 def _sample_token(
-    logits: int, weights: int, width: int, record: int, min_p: float, position: int
+    logits: int, weights: int, width: int, record: int, mask: int, min_p: float, position: int
 ) -> int:
+    if mask:
+        apply_mask(logits, width, mask)
     temperature, top_p = view_float32(record)[0], view_float32(record)[1]
     words = view_int32(record)
     top_k, seed = words[2] & _UINT32_MASK, words[3] & _UINT32_MASK | words[4] << 32
@@ -130,25 +138,34 @@ def sample_row(
     logits: int, weights: int, width: int, sampling: int, row: int, position: int, logprobs: int
 ) -> int:
     """Return the token id of `row` of the `SamplingInput` at `sampling`. `weights` is scratch."""
-    entry = view_int32(sampling + 12 * row)
+    entry = view_int32(sampling + 16 * row)
     record, size = sampling + entry[0], entry[1]
+    mask = sampling + entry[3] if entry[3] else 0
     if size == BASE_BYTES:
-        return _sample_token(logits, weights, width, record, 0.0, position)
+        return _sample_token(logits, weights, width, record, mask, 0.0, position)
 
     min_p = np.float64(view_float32(record + BASE_BYTES)[0])
     top_count, bias_count = view_int32(record + BASE_BYTES)[4], view_int32(record + BASE_BYTES)[5]
     token_ids = record + HEADER_BYTES + 4 * bias_count
     id_count = (record + size - token_ids) // 4
-    values, ids = view_float32(logits), view_int32(token_ids)
+    if top_count < 0:
+        adjust_logits(logits, weights, record, token_ids, id_count)
+        return _sample_token(logits, weights, width, record, mask, min_p, position)
+
+    # Log probabilities are those of the model, before biases, penalties and the mask.
+    values, ids, output = view_float32(logits), view_int32(token_ids), logprobs + entry[2]
+    largest = _find_largest(logits, width)
+    _store_ratios(logits, weights, width, largest, LOG2_E)
+    maximum, normalizer = np.float64(values[largest]), compute_normalizer(weights, width)
+    if top_count:
+        select_alternatives(logits, width, output + 4, top_count)
     originals = view_float32(record + size)
     for index in range(id_count):
         originals[index] = values[ids[index]]
     adjust_logits(logits, weights, record, token_ids, id_count)
-    token_id = _sample_token(logits, weights, width, record, min_p, position)
-    if top_count >= 0:
-        for index in range(id_count):
-            values[ids[index]] = originals[index]
-        largest = _find_largest(logits, width)
-        _store_ratios(logits, weights, width, largest, LOG2_E)
-        store_logprobs(logits, weights, width, largest, token_id, top_count, logprobs + entry[2])
+    token_id = _sample_token(logits, weights, width, record, mask, min_p, position)
+    for index in range(id_count):
+        values[ids[index]] = originals[index]
+    view_float32(output)[0] = values[token_id]
+    normalize_logprobs(output, top_count, maximum, normalizer)
     return token_id

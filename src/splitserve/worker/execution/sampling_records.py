@@ -46,7 +46,7 @@ class SamplingRecords:
 
     def _apply_delta(self, delta: SamplingDelta, now: float) -> bytes:
         if delta.base_key is None:
-            record = _decompress_record(delta.data)
+            record = decompress_record(delta.data)
         elif delta.base_key in self._records:
             record = self._pop_record(delta.base_key) + delta.data
         else:
@@ -64,7 +64,7 @@ class SamplingRecords:
         return record
 
 
-def _decompress_record(data: bytes) -> bytes:
+def decompress_record(data: bytes) -> bytes:
     decompressor = zlib.decompressobj()
     try:
         record = decompressor.decompress(data, MAX_RECORD_BYTES)

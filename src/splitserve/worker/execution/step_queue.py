@@ -16,6 +16,7 @@ from splitserve.protocol.worker import (
 )
 from splitserve.tensor.device import Batch, DeviceError
 from splitserve.worker.execution.chained_steps import ChainedSteps
+from splitserve.worker.execution.constraints import Constraints
 from splitserve.worker.execution.sampling_records import SamplingRecords, UnknownRecordError
 from splitserve.worker.fencing import Membership, Origin
 from splitserve.worker.interface import Effects, RunResult
@@ -38,6 +39,7 @@ class _SubmittedStep(NamedTuple):
     step: Step
     origin: Origin | None
     plan: StepPlan
+    mask_positions: dict[int, int]
     replica: KvReplica
     arrived_at: float
 
@@ -46,6 +48,7 @@ class StepQueue:
     def __init__(self, effects: Effects, membership: Membership) -> None:
         self.step_count = 0
         self.overrun_count = 0
+        self.constraints = Constraints(effects)
         self._sampling_records = SamplingRecords()
         self._effects = effects
         self._membership = membership
@@ -74,6 +77,7 @@ class StepQueue:
 
     def handle_tick(self, now: float) -> None:
         self._sampling_records.evict_records(now)
+        self.constraints.evict_constraints(now)
         self._chained.handle_tick(now)
 
     def drop_fenced_steps(self) -> None:
@@ -91,7 +95,7 @@ class StepQueue:
             if replica is None:
                 step = self._waiting.popleft().step
                 self._reject_step(step, RejectionCode.NO_KV_POOL, "the worker has no KV pool")
-            elif replica.streamer.has_backpressure(now):
+            elif replica.streamer.has_backpressure(now) or self._is_mask_due(self._waiting[0]):
                 return
             elif self._try_step(self._waiting[0], replica, now):
                 self._waiting.popleft()
@@ -99,7 +103,7 @@ class StepQueue:
                 self._is_head_dependent = True
 
     def finish_step(self, result: RunResult, current_replica: KvReplica | None, now: float) -> None:
-        step, origin, plan, replica, arrived_at = self._submitted.popleft()
+        step, origin, plan, mask_positions, replica, arrived_at = self._submitted.popleft()
         wait_us = _to_microseconds(self._running_since - arrived_at)
         self._running_since, self._is_head_dependent = now, False
         if isinstance(result.outputs, DeviceError):
@@ -110,7 +114,7 @@ class StepQueue:
             reason = f"block {plan.damaged_blocks[0]} was damaged"
             self._reject_step(step, RejectionCode.MISSING_KV, reason, states)
         elif replica is current_replica and self._membership.is_step_allowed(step, origin):
-            self._forward_step(step, plan, result.outputs, now)
+            self._forward_step(step, plan, result.outputs, mask_positions, now)
             new_ranges, token_count = replica.cache.commit_step(plan)
             row_count, duration_us = len(plan.batch.positions), _to_microseconds(result.duration_s)
             finished = FinishedStep(step.step_id, row_count, duration_us, 0, wait_us)
@@ -150,12 +154,19 @@ class StepQueue:
             records = (
                 self._sampling_records.resolve_records(step.sampling, now) if is_last_hop else []
             )
+            if records and step.constraints:
+                graph = self._membership.configuration.graph
+                self.constraints.apply_deltas(step.constraints, graph, now)
         except UnknownRecordError as error:
             self._reject_step(step, RejectionCode.UNKNOWN_RECORD, str(error))
         except StepRejectedError as error:
             self._reject_step(step, RejectionCode.INVALID_STEP, str(error))
         else:
             self._waiting.append(_WaitingStep(step, origin, records, now))
+
+    def _is_mask_due(self, waiting: _WaitingStep) -> bool:
+        deltas = waiting.step.constraints
+        return bool(waiting.sampling and deltas) and self.constraints.is_mask_due(deltas)
 
     def _try_step(self, waiting: _WaitingStep, replica: KvReplica, now: float) -> bool:
         """Submit or reject a step. Return False if the outcome depends on a submitted step."""
@@ -175,12 +186,19 @@ class StepQueue:
         if not self._submitted:
             self._running_since = now
         replica.cache.pin_blocks(plan)
-        self._submitted.append(_SubmittedStep(step, origin, plan, replica, arrived_at))
+        mask_positions = {}
+        if sampling and step.constraints:
+            mask_positions = self.constraints.attach_masks(step.constraints, plan.batch)
+        self._submitted.append(
+            _SubmittedStep(step, origin, plan, mask_positions, replica, arrived_at)
+        )
         graph = self._membership.configuration.graph
         self._effects.submit_run(graph, plan.batch, replica.cache.layout.layer_count)
         return True
 
-    def _forward_step(self, step: Step, plan: StepPlan, outputs: bytes, now: float) -> None:
+    def _forward_step(
+        self, step: Step, plan: StepPlan, outputs: bytes, mask_positions: dict[int, int], now: float
+    ) -> None:
         next_hop = step.route.index(self._membership.configuration.worker_id) + 1
         is_last_hop, trace = next_hop == len(step.route), step.trace
         logprobs = None
@@ -190,16 +208,16 @@ class StepQueue:
         if trace is not None:
             trace += hash_outputs(outputs, plan.batch, is_sampled=is_last_hop)
         if is_last_hop:
+            result = StepResult(step.step_id, step.epoch, outputs, trace, logprobs, mask_positions)
             if step.is_chainable and outputs:
-                self._send_to_first_worker(step, outputs, now)
-            result = StepResult(step.step_id, step.epoch, outputs, trace, logprobs)
+                self._send_to_first_worker(step, replace(result, trace=None, logprobs=None), now)
             self._effects.send_to_coordinator(result)
+            self.constraints.append_outputs(step.constraints, mask_positions, outputs)
         else:
             forwarded = replace(step, inputs=outputs, trace=trace)
             self._effects.send_to_peer(step.route[next_hop], forwarded)
 
-    def _send_to_first_worker(self, step: Step, outputs: bytes, now: float) -> None:
-        result = StepResult(step.step_id, step.epoch, outputs)
+    def _send_to_first_worker(self, step: Step, result: StepResult, now: float) -> None:
         if len(step.route) == 1:
             self.add_source_result(result, step.route[0], now)
         else:

@@ -1,0 +1,95 @@
+"""Constrained decoding: the mask of the tokens that a grammar allows next, computed by llguidance.
+
+A mask is a function of the vocabulary, the grammar, the generated tokens and the engine's version.
+Whether a resource limit is reached also depends on the engine's caches, so reaching one is always
+an error, and never yields another mask.
+"""
+
+import functools
+import zlib
+from collections.abc import Iterable, Sequence
+from importlib.metadata import version
+
+import msgspec
+from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
+
+MAX_GRAMMAR_BYTES = 64 * 2**10
+MAX_VOCABULARY_BYTES = 32 * 2**20
+ENGINE_VERSION = version("llguidance")
+
+# With forcing, a mask would depend on a text encoder, which a worker does not have.
+_OPTIONS = '%llguidance {"no_forcing": true}\n'
+# A verbose error would quote the generated text.
+_LIMITS = LLParserLimits(max_lexer_states=50_000, max_grammar_size=50_000, verbose_errors=False)
+_MAX_ERROR_LENGTH = 300
+_SPECIAL_TOKEN = b"\xff<[%d]>"  # llguidance's spelling of a token that matches no text.
+
+GrammarVocabulary = LLTokenizer
+
+
+class GrammarError(Exception):
+    """A grammar or a vocabulary is invalid, or exceeds a resource limit."""
+
+
+class _VocabularyRecord(msgspec.Struct, array_like=True):
+    engine_version: str
+    token_bytes: list[bytes]
+    eos_token_ids: list[int]
+
+
+class _TokenTable:
+    """The interface that `TokenizerWrapper` expects."""
+
+    bos_token_id = None
+
+    def __init__(self, record: _VocabularyRecord) -> None:
+        self.eos_token_id = record.eos_token_ids[0]
+        self.tokens = [
+            data if data and data[0] != 0xFF else _SPECIAL_TOKEN % token_id
+            for token_id, data in enumerate(record.token_bytes)
+        ]
+
+    def __call__(self, text: bytes) -> list[int]:
+        return []  # `_OPTIONS` disables every use of the text encoder.
+
+
+def encode_vocabulary(token_bytes: Sequence[bytes], eos_token_ids: Sequence[int]) -> bytes:
+    """`token_bytes` is empty for a special token, which a grammar names as `<[id]>`."""
+    record = _VocabularyRecord(ENGINE_VERSION, list(token_bytes), list(eos_token_ids))
+    return zlib.compress(msgspec.msgpack.encode(record), level=1)
+
+
+@functools.lru_cache(maxsize=1)  # A worker registers its graph again with each new KV pool.
+def load_vocabulary(encoded_vocabulary: bytes) -> GrammarVocabulary:
+    try:
+        data = zlib.decompressobj().decompress(encoded_vocabulary, MAX_VOCABULARY_BYTES)
+        record = msgspec.msgpack.decode(data, type=_VocabularyRecord)
+        if record.engine_version != ENGINE_VERSION:
+            raise GrammarError(
+                f"llguidance has version {ENGINE_VERSION}, expected {record.engine_version}"
+            )
+        return LLTokenizer(TokenizerWrapper(_TokenTable(record)), eos_token=record.eos_token_ids)
+    except (zlib.error, msgspec.DecodeError, ValueError, IndexError, OverflowError) as error:
+        raise GrammarError(f"the vocabulary is invalid: {error}") from None
+
+
+class Matcher:
+    """The state of one sequence in its grammar. One thread at a time may use it."""
+
+    def __init__(self, vocabulary: GrammarVocabulary, grammar: str) -> None:
+        """Compile `grammar`, which is in llguidance's Lark syntax, or raise `GrammarError`."""
+        self._matcher = LLMatcher(vocabulary, _OPTIONS + grammar, log_level=0, limits=_LIMITS)
+        self._check_error()
+
+    def compute_mask(self, new_token_ids: Iterable[int] = ()) -> bytes:
+        """Consume `new_token_ids`, and return one bit per token: 1 if it may come next."""
+        for token_id in new_token_ids:  # One call for all of them would hold the GIL throughout.
+            self._matcher.consume_token(token_id)
+        mask = self._matcher.compute_bitmask()
+        self._check_error()
+        return mask
+
+    def _check_error(self) -> None:
+        if self._matcher.is_error():
+            # The other lines quote the grammar.
+            raise GrammarError(self._matcher.get_error().partition("\n")[0][:_MAX_ERROR_LENGTH])
