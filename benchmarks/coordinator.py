@@ -181,7 +181,7 @@ def start_process(stack, *arguments, **options):
 async def store_cluster_record(cluster, placement, addresses):
     record = create_cluster_record(load_model(MODEL).fingerprint, placement, addresses)
     await cluster.wait_until_healthy()
-    async with cluster.create_client() as client, run_coordinator(client) as coordinator:
+    async with cluster.create_store() as store, run_coordinator(store) as coordinator:
         await coordinator.commit_entries(EpochAdvanced(2, encode_cluster_record(record)))
 
 

@@ -76,6 +76,8 @@ class CountingLog(SimulatedLog):
     def __init__(self, world):
         vars(self).update(vars(world.log))
         self._writer = LogWriter(KeySpace("default"), LeaderRecord("", "", 0, 0, 0), Catalog(3600))
+        self._writer.is_recovered = True
+        self._batch_time = 0.0
         self._interval_s = token_log.MIN_COMMIT_INTERVAL_S
 
     def draw_delay(self):
@@ -90,11 +92,11 @@ class CountingLog(SimulatedLog):
         self._writer.enqueue_entries(entries)
         token_count, has_backlog = 0, True
         while has_backlog:
-            batch = self._writer.create_batch()
-            self._writer.fill_batch(batch, self._engine.now, lambda tag: True)
+            batch = self._writer.build_batch(self._engine.now - self._batch_time, lambda tag: True)
+            self._batch_time = self._engine.now
             self._writer.complete_batch(batch)
             message_counts["coordinator to log, transaction"] += 1
-            message_counts["coordinator to log, operation"] += len(batch.operations) + 1
+            message_counts["coordinator to log, operation"] += len(batch.operations)
             byte_counts["coordinator to log, operation"] += batch.byte_count
             token_count += len(batch.tokens.tags)
             has_backlog = batch.has_backlog or batch.has_maintenance

@@ -29,7 +29,7 @@ from splitserve.tokenlog.entries import (
     StoredSession,
     TokensAppended,
 )
-from splitserve.tokenlog.etcd import EtcdClient
+from splitserve.tokenlog.etcd.client import EtcdClient
 from splitserve.tokenlog.log import TokenLog
 from tests.tokenlog.harness import LogCluster, wait_until
 

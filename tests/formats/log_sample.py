@@ -21,9 +21,8 @@ from splitserve.protocol.session import SessionRequest
 from splitserve.tensor.sampling import SamplingParams
 from splitserve.tokenlog import entries, records
 from splitserve.tokenlog.entries import StoredSession
-from splitserve.tokenlog.etcd import EtcdClient
-from splitserve.tokenlog.member import directory as member_directory
-from tests.tokenlog.harness import reserve_port, run_coordinator
+from splitserve.tokenlog.etcd.member import directory as member_directory
+from tests.tokenlog.harness import create_store, reserve_port, run_coordinator
 
 CLUSTER_RECORD = ClusterRecord(
     model_fingerprint="0123456789abcdef" * 2,
@@ -113,8 +112,8 @@ async def start_log_node(directory, start_flag):
         command += [f"--port={port}", f"--peer-port={peer_port}", start_flag]
         command += [f"--members=log-0=127.0.0.1:{port}:{peer_port}"]
         stack.callback(stack.enter_context(subprocess.Popen(command)).terminate)
-        async with EtcdClient([f"127.0.0.1:{port}"], None) as client:
-            yield client
+        async with create_store([f"127.0.0.1:{port}"]) as store:
+            yield store
 
 
 async def write_log_backup(output_directory):

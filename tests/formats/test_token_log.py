@@ -13,12 +13,13 @@ from splitserve.errors import UserError
 from splitserve.gateway.sessions.metadata import get_metadata
 from splitserve.membership.cluster_state import decode_cluster_record, encode_cluster_record
 from splitserve.tokenlog import election, orphans
-from splitserve.tokenlog.etcd_messages import RangeResponse, Response, select_key, select_prefix
+from splitserve.tokenlog.etcd.member.directory import lock_directory
 from splitserve.tokenlog.keys import KeySpace
-from splitserve.tokenlog.member.directory import lock_directory
+from splitserve.tokenlog.reader import read_current_range, read_leader_record
+from splitserve.tokenlog.store import KeyRange, Put
 from tests.formats import log_sample
 from tests.formats.contents import SAMPLE_DIRECTORY
-from tests.tokenlog.harness import run_coordinator, wait_until
+from tests.tokenlog.harness import commit_operations, run_coordinator, wait_until
 
 
 @pytest.fixture
@@ -38,8 +39,8 @@ def directory(tmp_path, archive):
 async def test_backup_restores_every_record(directory):
     expected = {session.request.session_id: session for session in log_sample.SESSIONS}
     async with (
-        log_sample.start_log_node(directory, "--force-new-cluster") as client,
-        run_coordinator(client, retention_s=math.inf) as coordinator,
+        log_sample.start_log_node(directory, "--force-new-cluster") as store,
+        run_coordinator(store, retention_s=math.inf) as coordinator,
     ):
         assert coordinator.leadership.epoch == 3
         record = decode_cluster_record(coordinator.leadership.cluster_state)
@@ -57,10 +58,10 @@ async def test_version_1_sessions_expire_one_retention_after_the_upgrade(
     directory, monkeypatch, unix_time
 ):
     monkeypatch.setattr(time, "time", lambda: unix_time)
-    async with log_sample.start_log_node(directory, "--force-new-cluster") as client:
-        await wait_until(client.get_leader_name)
+    async with log_sample.start_log_node(directory, "--force-new-cluster") as store:
+        await read_leader_record(store)
         start_time = time.monotonic()
-        async with run_coordinator(client, retention_s=3) as coordinator:
+        async with run_coordinator(store, retention_s=3) as coordinator:
             await wait_until(lambda: coordinator.expired_tags)
             assert time.monotonic() - start_time >= 3
             await coordinator.wait_for_key_counts(index=0, id=0, session=0, chunk=0)
@@ -69,25 +70,26 @@ async def test_version_1_sessions_expire_one_retention_after_the_upgrade(
 async def test_orphaned_version_1_log_is_unchanged_for_the_assumed_retention(
     directory, monkeypatch
 ):
-    def is_upgraded(leader):
-        return leader.value[0] != 1
+    async def is_upgraded():
+        (leader,) = await read_current_range(store, KeyRange.from_key(keys.leader))
+        return leader != first_leader
 
     async def has_no_chunks():
-        request = select_prefix(keys.chunk_prefix)
-        return not (await client.send_request("kv/range", request, RangeResponse)).kvs
+        return not await read_current_range(store, KeyRange.from_prefix(keys.chunk_prefix))
 
     monkeypatch.setattr(orphans, "ORPHAN_TIMEOUT_S", 0.1)
     monkeypatch.setattr(orphans, "POLL_INTERVAL_S", 0.05)
     monkeypatch.setattr(orphans, "MIN_ASSUMED_RETENTION_S", 2)
     keys = KeySpace("test")
     async with (
-        log_sample.start_log_node(directory, "--force-new-cluster") as client,
+        log_sample.start_log_node(directory, "--force-new-cluster") as store,
+        store.open_cluster_log("new") as own_log,
         asyncio.TaskGroup() as tasks,
     ):
-        await wait_until(client.get_leader_name)
+        (first_leader,) = await read_current_range(store, KeyRange.from_key(keys.leader))
         start_time = time.monotonic()
-        collector = tasks.create_task(orphans.OrphanCollector(client, "new", "node", 0.1).run())
-        await asyncio.wait_for(election.watch_leader(client, keys, is_upgraded, 0.05), 60)
+        collector = tasks.create_task(orphans.OrphanCollector(own_log, "node", 0.1).run())
+        await wait_until(is_upgraded)
         assert time.monotonic() - start_time >= 2
         await wait_until(has_no_chunks)
         collector.cancel()
@@ -101,18 +103,17 @@ def test_directory_of_another_version_is_refused(directory):
     assert set(directory.rglob("*")) == paths
 
 
-async def test_standby_refuses_records_of_another_version_before_it_writes(directory, monkeypatch):
+async def test_standby_refuses_records_of_another_version_before_it_writes(directory):
     async def read_leader_key():
-        return (await client.send_request("kv/range", select_key(key), RangeResponse)).kvs[0].value
+        return (await read_current_range(store, KeyRange.from_key(key)))[0].value
 
-    monkeypatch.setattr(election, "TAKEOVER_TIMEOUT_S", math.inf)  # As if the leader were alive.
     key = KeySpace("test").leader
-    async with log_sample.start_log_node(directory, "--force-new-cluster") as client:
-        await wait_until(client.get_leader_name)
+    async with log_sample.start_log_node(directory, "--force-new-cluster") as store:
+        await read_leader_record(store)
         value = bytes([99]) + (await read_leader_key())[1:]
-        await client.send_request("kv/put", {"key": key, "value": value}, Response, timeout_s=30)
+        await commit_operations(store, Put(key, value))
         with pytest.raises(UserError, match="leader has format version 99"):
-            await election.win_election(client, "test", "standby")
+            await election.win_election(store, "standby")
         assert await read_leader_key() == value
 
 

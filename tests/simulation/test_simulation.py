@@ -80,7 +80,9 @@ def remove_generation_check(monkeypatch):
 
 
 def remove_log_before_send(monkeypatch):
-    monkeypatch.setattr(CommitQueue, "run_after_commit", lambda q, a: q._actions.append((0, a)))
+    monkeypatch.setattr(
+        CommitQueue, "run_after_commit", lambda q, a, tag: q._actions.append((0, tag, a))
+    )
 
 
 @pytest.mark.parametrize(

@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 
-from splitserve.tokenlog.install import find_etcd
+from splitserve.tokenlog.etcd.executable import find_etcd
 from tests.system.harness import SPLITSERVE, Cluster, is_listening, start_process, wait_until
 from tests.system.streams import run_load
 

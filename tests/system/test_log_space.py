@@ -5,10 +5,9 @@ import json
 import random
 
 from splitserve.rpc.tls import Credentials
-from splitserve.tokenlog.etcd import EtcdClient
 from tests.system.harness import wait_until
 from tests.system.streams import create_body
-from tests.tokenlog.harness import create_entry, override_etcd_flags, run_coordinator
+from tests.tokenlog.harness import create_entry, create_store, override_etcd_flags, run_coordinator
 
 
 def test_key_at_its_share_is_refused_until_it_deletes_sessions(
@@ -46,8 +45,8 @@ def test_key_at_its_share_is_refused_until_it_deletes_sessions(
 def test_coordinators_expire_the_sessions_of_a_former_cluster_name(cluster):
     async def write_session_and_wait_for_expiry():
         endpoints = [node["address"] for node in cluster.list_nodes("log").values()]
-        async with EtcdClient(endpoints, Credentials(cluster.credentials)) as client:
-            async with run_coordinator(client, "former", retention_s=5) as former:
+        async with create_store(endpoints, Credentials(cluster.credentials), "former") as store:
+            async with run_coordinator(store, retention_s=5) as former:
                 await former.commit_entries(create_entry(1))
             assert (await former.count_keys())["index"] == 1
             await former.wait_for_key_counts(index=0, id=0, session=0, chunk=0)

@@ -6,11 +6,12 @@ import stat
 
 from splitserve.model.tokenizer import load_tokenizer
 from splitserve.rpc.tls import Credentials
-from splitserve.tokenlog.etcd import EtcdClient
-from splitserve.tokenlog.etcd_messages import RangeResponse, select_prefix
 from splitserve.tokenlog.keys import KeySpace
+from splitserve.tokenlog.reader import read_current_range
+from splitserve.tokenlog.store import KeyRange
 from tests.system.harness import wait_until
 from tests.system.streams import create_body, run_load
+from tests.tokenlog.harness import create_store
 
 OWNER_KEY, OTHER_KEY = "key-of-the-owner", "key-of-another-tenant"
 TWO_TENANTS = ("--shards=1", f"--api-key={OWNER_KEY},{OTHER_KEY}")
@@ -26,11 +27,11 @@ def list_session_keys(cluster):
 
     async def read_keys():
         endpoints = [node["address"] for node in cluster.list_nodes("log").values()]
-        async with EtcdClient(endpoints, Credentials(cluster.credentials)) as client:
-            return await client.send_request("kv/range", select_prefix(keys.root), RangeResponse)
+        async with create_store(endpoints, Credentials(cluster.credentials), "default") as store:
+            return await read_current_range(store, KeyRange.from_prefix(keys.root))
 
     keys = KeySpace("default")
-    return {item.key for item in asyncio.run(read_keys()).kvs} - {keys.leader, keys.state}
+    return {item.key for item in asyncio.run(read_keys())} - {keys.leader, keys.state}
 
 
 def test_tenants_share_no_session_and_no_prefix(create_cluster):

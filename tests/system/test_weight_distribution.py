@@ -3,7 +3,7 @@
 import psutil
 import pytest
 
-from splitserve.tokenlog.install import find_etcd
+from splitserve.tokenlog.etcd.executable import find_etcd
 from splitserve.user_cache import get_cache_directory
 from tests.system.harness import wait_until
 from tests.system.streams import run_load

@@ -1,7 +1,8 @@
+import secrets
+
 import pytest
 
 from splitserve.tokenlog import writer
-from splitserve.tokenlog.etcd_messages import Response, select_prefix
 from tests.tokenlog.harness import LogCluster
 
 
@@ -17,15 +18,11 @@ def shared_cluster(tmp_path_factory):
 
 
 @pytest.fixture
-async def client(shared_cluster):
-    """A client of an empty log, for tests that inject no fault into etcd."""
+async def store(shared_cluster):
+    """An empty log, for tests that inject no fault into the log nodes."""
     await shared_cluster.wait_until_healthy()
-    async with shared_cluster.create_client() as client:
-        # A hedged copy of this request could arrive late and delete the test's keys.
-        await client.send_request(
-            "kv/deleterange", select_prefix(b"/"), Response, timeout_s=30, hedge_delay_s=30
-        )
-        yield client
+    async with shared_cluster.create_store(cluster_name=f"test-{secrets.token_hex(4)}") as store:
+        yield store
 
 
 @pytest.fixture

@@ -19,12 +19,16 @@ import psutil
 from splitserve.protocol.session import SessionRequest
 from splitserve.rpc.tls import create_credentials
 from splitserve.tensor.sampling import SamplingParams
+from splitserve.tokenlog import election
 from splitserve.tokenlog.election import win_election
 from splitserve.tokenlog.entries import SessionOpened, TokensAppended
-from splitserve.tokenlog.etcd import EtcdClient
-from splitserve.tokenlog.etcd_messages import RangeResponse, select_prefix
-from splitserve.tokenlog.install import find_etcd
-from splitserve.tokenlog.log import LeadershipLostError, TokenLog
+from splitserve.tokenlog.etcd.client import EtcdClient
+from splitserve.tokenlog.etcd.executable import find_etcd
+from splitserve.tokenlog.etcd.store import open_etcd_store
+from splitserve.tokenlog.health import LogHealth
+from splitserve.tokenlog.log import TokenLog
+from splitserve.tokenlog.reader import read_current_range
+from splitserve.tokenlog.store import KeyRange, LeadershipLostError
 
 TIMEOUT_S = 60
 NAMES = ("log-0", "log-1", "log-2")
@@ -56,6 +60,21 @@ def override_etcd_flags(monkeypatch, directory, flags):
     monkeypatch.setenv("PATH", str(directory), prepend=os.pathsep)
 
 
+def create_store(endpoints, credentials=None, cluster_name="test"):
+    return open_etcd_store(endpoints, cluster_name, credentials, election.TAKEOVER_TIMEOUT_S)
+
+
+async def read_health(store):
+    return LogHealth(await store.get_member_health())
+
+
+async def commit_operations(store, *operations):
+    """Write to the store directly, in a term of its own."""
+    writer = await store.start_term("direct")
+    await writer.commit_transaction(operations)
+    writer.resign_leadership()
+
+
 class LogCluster(contextlib.ExitStack):
     """Three `splitserve log` processes with mutual TLS."""
 
@@ -72,9 +91,14 @@ class LogCluster(contextlib.ExitStack):
         for name in NAMES:
             self.start_node(name, "--create", *arguments)
 
+    def list_endpoints(self, *names):
+        return [f"127.0.0.1:{self.ports[name][0]}" for name in names or NAMES]
+
     def create_client(self, *names):
-        endpoints = [f"127.0.0.1:{self.ports[name][0]}" for name in names or NAMES]
-        return EtcdClient(endpoints, self.credentials)
+        return EtcdClient(self.list_endpoints(*names), self.credentials)
+
+    def create_store(self, *names, cluster_name="test"):
+        return create_store(self.list_endpoints(*names), self.credentials, cluster_name)
 
     def start_node(self, name, *arguments):
         members = ",".join(
@@ -128,11 +152,11 @@ class LogCluster(contextlib.ExitStack):
 
     async def wait_until_healthy(self):
         """Return the name of the leader."""
-        async with self.create_client() as client:
+        async with self.create_store() as store:
 
             async def get_healthy_leader():
-                is_healthy = await client.count_healthy_members() == (3, 3)
-                return is_healthy and await client.get_leader_name()
+                health = await read_health(store)
+                return not health.describe_problem() and health.leader_name
 
             return await wait_until(get_healthy_leader)
 
@@ -161,19 +185,20 @@ def create_tokens(tag, start, end):
 class Coordinator:
     """Runs a `TokenLog` and records what its listener receives."""
 
-    def __init__(self, client, leadership, retention_s, prefetched=None):
-        self.client = client
-        self.leadership = leadership
+    def __init__(self, store, election, retention_s, prefetched=None):
+        self.store = store
+        self.leadership = election.leadership
         self.appended_count = 0
         self.committed_count = 0
         self.expired_tags = []
         self.loaded_tags = set()
-        self.log = TokenLog(client, leadership, self, retention_s, prefetched)
+        self.log = TokenLog(store, election, self, retention_s, prefetched)
         self.task = asyncio.create_task(self.log.run())
 
-    def handle_commit(self, entry_count):
+    def handle_commit(self, entry_count, deferred_tags):
         assert self.committed_count <= entry_count <= self.appended_count
-        self.committed_count = entry_count
+        if not deferred_tags:
+            self.committed_count = entry_count
 
     def handle_expiry(self, tags):
         self.expired_tags += tags
@@ -197,9 +222,9 @@ class Coordinator:
 
     async def count_keys(self):
         """Return the number of stored keys of each kind."""
-        request = select_prefix(self.leadership.keys.root) | {"keys_only": True}
-        response = await self.client.send_request("kv/range", request, RangeResponse)
-        return Counter(item.key.split(b"/")[3].decode() for item in response.kvs)
+        key_range = KeyRange.from_prefix(self.leadership.keys.root, keys_only=True)
+        items = await read_current_range(self.store, key_range)
+        return Counter(item.key.split(b"/")[3].decode() for item in items)
 
     async def wait_for_key_counts(self, **expected_counts):
         async def has_expected_counts():
@@ -210,13 +235,14 @@ class Coordinator:
 
 
 @contextlib.asynccontextmanager
-async def run_coordinator(client, cluster_name="test", retention_s=3600, prefetcher=None):
-    leadership = await asyncio.wait_for(win_election(client, cluster_name, "node"), TIMEOUT_S)
-    prefetched = prefetcher and prefetcher.take_cache(leadership.previous_nonce)
-    coordinator = Coordinator(client, leadership, retention_s, prefetched)
+async def run_coordinator(store, retention_s=3600, prefetcher=None):
+    election = await asyncio.wait_for(win_election(store, "node"), TIMEOUT_S)
+    prefetched = prefetcher and prefetcher.take_cache(election.leadership.previous_nonce)
+    coordinator = Coordinator(store, election, retention_s, prefetched)
     try:
         yield coordinator
     finally:
         coordinator.task.cancel()
         with contextlib.suppress(asyncio.CancelledError, LeadershipLostError):
             await coordinator.task
+        election.writer.resign_leadership()  # The task may not have started.

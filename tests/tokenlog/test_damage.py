@@ -10,8 +10,8 @@ import signal
 
 import pytest
 
-from splitserve.tokenlog.damage_reports import read_damage_reports
 from splitserve.tokenlog.entries import EpochAdvanced
+from splitserve.tokenlog.etcd.damage_reports import read_damage_reports
 from tests.tokenlog import bit_flips
 from tests.tokenlog.harness import NAMES, create_entry, create_tokens, run_coordinator, wait_until
 
@@ -37,7 +37,7 @@ async def commit_sessions(coordinator):
 
 
 async def populate_log(cluster):
-    async with cluster.create_client() as client, run_coordinator(client) as coordinator:
+    async with cluster.create_store() as store, run_coordinator(store) as coordinator:
         await commit_sessions(coordinator)
     await wait_for_intact_copies(cluster)
 
@@ -56,7 +56,7 @@ async def wait_for_intact_copies(cluster):
 
 async def assert_sessions_are_intact(cluster, *names):
     """The first of `names` gets the first request."""
-    async with cluster.create_client(*names) as client, run_coordinator(client) as coordinator:
+    async with cluster.create_store(*names) as store, run_coordinator(store) as coordinator:
         assert coordinator.leadership.cluster_state == CLUSTER_STATE
         expected = {entry.request.session_id: entry.request for entry in ENTRIES}
         sessions = await coordinator.log.load_sessions(list(expected))

@@ -7,18 +7,25 @@ import pytest
 
 from splitserve.tokenlog.election import TAKEOVER_TIMEOUT_S, win_election
 from splitserve.tokenlog.entries import EpochAdvanced
-from tests.tokenlog.harness import NAMES, create_entry, create_tokens, run_coordinator, wait_until
+from tests.tokenlog.harness import (
+    NAMES,
+    create_entry,
+    create_tokens,
+    read_health,
+    run_coordinator,
+    wait_until,
+)
 
 
 async def commit_session(cluster):
-    async with cluster.create_client() as client, run_coordinator(client) as coordinator:
+    async with cluster.create_store() as store, run_coordinator(store) as coordinator:
         await coordinator.commit_entries(create_entry(1), EpochAdvanced(2, b"state"))
         for entry in create_tokens(1, 0, 10):
             await coordinator.commit_entries(entry)
 
 
 async def assert_session_is_intact(cluster):
-    async with cluster.create_client() as client, run_coordinator(client) as coordinator:
+    async with cluster.create_store() as store, run_coordinator(store) as coordinator:
         assert coordinator.leadership.epoch == 3
         assert await coordinator.load_tokens(1) == list(range(10))
 
@@ -28,13 +35,23 @@ async def assert_node_stays_out(cluster, name, expected_remedy):
     assert cluster.find_etcd_process(name) is None
 
 
+async def has_other_leader(store, name):
+    return (await read_health(store)).leader_name not in (None, name)
+
+
+async def are_unreachable(store, names):
+    members = await store.get_member_health()
+    return {member.name for member in members if member.state == "unreachable"} == set(names)
+
+
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 @pytest.mark.parametrize("victim_count", [1, 2], ids=["leader", "quorum"])
 async def test_coordinator_keeps_its_term_through_an_outage(cluster, fault, victim_count):
     leader = await cluster.wait_until_healthy()
     victims = sorted(NAMES, key=lambda name: name != leader)[:victim_count]
-    async with cluster.create_client() as client, run_coordinator(client) as coordinator:
-        standby = asyncio.create_task(win_election(client, "test", "standby"))
+    async with cluster.create_store() as store, run_coordinator(store) as coordinator:
+        await read_health(store)  # The client learns the members' names.
+        standby = asyncio.create_task(win_election(store, "standby"))
         await coordinator.commit_entries(create_entry(1), *create_tokens(1, 0, 5))
         for name in victims:
             if fault == "kill":
@@ -44,11 +61,11 @@ async def test_coordinator_keeps_its_term_through_an_outage(cluster, fault, vict
         coordinator.append_entries(*create_tokens(1, 5, 10))
         if victim_count == 1:
             await coordinator.commit_entries()
-            assert await wait_until(client.get_leader_name) != leader
+            await wait_until(lambda: has_other_leader(store, leader))
         else:
             await asyncio.sleep(2 * TAKEOVER_TIMEOUT_S)
             assert coordinator.committed_count == 6
-            assert await client.count_healthy_members() == (0, 3)
+            await wait_until(lambda: are_unreachable(store, victims))
         for name in victims:
             if fault == "kill":
                 cluster.start_node(name)
@@ -103,8 +120,8 @@ async def test_total_restart_with_one_old_directory(cluster):
 async def test_total_restart_with_a_corrupt_database(cluster):
     await commit_session(cluster)
     cluster.kill_nodes("log-0")
-    async with cluster.create_client() as client:
-        await win_election(client, "other", "node")  # Now log-0 has the lowest position.
+    async with cluster.create_store(cluster_name="other") as store:
+        await win_election(store, "node")  # Now log-0 has the lowest position.
     cluster.kill_nodes("log-1", "log-2")
     (cluster.directory / "log-2/etcd/member/snap/db").write_bytes(b"corrupt" * 10_000)
     for name in NAMES:

@@ -1,4 +1,4 @@
-"""Commits, loads, elections and maintenance on a healthy three-member etcd."""
+"""Commits, loads, elections and maintenance on three healthy log nodes."""
 
 import asyncio
 import math
@@ -18,12 +18,11 @@ from splitserve.tokenlog.entries import (
     StoredSession,
     TokensAppended,
 )
-from splitserve.tokenlog.etcd import EtcdError
-from splitserve.tokenlog.etcd_messages import RangeResponse, Response, select_prefix
-from splitserve.tokenlog.log import LeadershipLostError
-from splitserve.tokenlog.reader import SnapshotReader
+from splitserve.tokenlog.reader import SnapshotReader, read_current_range
+from splitserve.tokenlog.store import KeyRange, LeadershipLostError, Put, StoreError
 from tests.tokenlog.harness import (
     Coordinator,
+    commit_operations,
     create_entry,
     create_tokens,
     run_coordinator,
@@ -31,20 +30,20 @@ from tests.tokenlog.harness import (
 )
 
 
-async def test_committed_session_is_loaded_and_extended_in_later_terms(client):
+async def test_committed_session_is_loaded_and_extended_in_later_terms(store):
     opened = create_entry(2**63 + 1)
     tag, session_id = opened.tag, opened.request.session_id
-    async with run_coordinator(client) as first:
+    async with run_coordinator(store) as first:
         assert (first.leadership.epoch, first.leadership.cluster_state) == (1, None)
         await first.commit_entries(
             opened, *create_tokens(tag, 0, 5), EpochAdvanced(2, b"old"), EpochAdvanced(3, b"new")
         )
-    async with run_coordinator(client) as second:
+    async with run_coordinator(store) as second:
         assert (second.leadership.epoch, second.leadership.cluster_state) == (4, b"new")
         assert second.leadership.cluster_id == first.leadership.cluster_id
         await second.commit_entries(*create_tokens(tag, 5, 9))
         await second.wait_for_key_counts(batch=0)
-    async with run_coordinator(client) as third:
+    async with run_coordinator(store) as third:
         await third.commit_entries(SessionFinished(tag, "length"))
         expected = StoredSession(tag, opened.request, 7, list(range(9)), "length")
         assert await third.log.load_sessions([session_id, "unknown"]) == {session_id: expected}
@@ -52,93 +51,72 @@ async def test_committed_session_is_loaded_and_extended_in_later_terms(client):
         assert await third.log.load_tagged_sessions([5, tag]) == [expected]
 
 
-async def test_one_of_several_candidates_wins(client):
-    candidates = [asyncio.create_task(win_election(client, "test", "node")) for _ in range(5)]
+async def test_one_of_several_candidates_wins(store):
+    candidates = [asyncio.create_task(win_election(store, "node")) for _ in range(5)]
     winners, standbys = await asyncio.wait(candidates, return_when=asyncio.FIRST_COMPLETED)
     (winner,) = winners
-    coordinator = Coordinator(client, winner.result(), 3600)
+    coordinator = Coordinator(store, winner.result(), 3600)
     await asyncio.sleep(2 * election.TAKEOVER_TIMEOUT_S)
     for task in (*standbys, coordinator.task):
         assert task.cancel()
 
 
-async def test_standby_does_not_count_its_own_pause(client):
-    leadership = await win_election(client, "test", "node")
-    standby = asyncio.create_task(win_election(client, "test", "standby"))
+async def test_standby_does_not_count_its_own_pause(store):
+    result = await win_election(store, "node")
+    standby = asyncio.create_task(win_election(store, "standby"))
     await asyncio.sleep(0.1)
     time.sleep(election.TAKEOVER_TIMEOUT_S)
     await asyncio.sleep(0.1)
-    coordinator = Coordinator(client, leadership, 3600)
+    coordinator = Coordinator(store, result, 3600)
     await coordinator.commit_entries(create_entry(1))
     for task in (standby, coordinator.task):
         assert task.cancel()
 
 
-async def test_deposed_leader_cannot_commit(client):
-    old_leadership = await win_election(client, "test", "node")
-    async with run_coordinator(client) as current:
-        old = Coordinator(client, old_leadership, 3600)
-        with pytest.raises(LeadershipLostError, match="epoch 2"):
+async def test_deposed_leader_cannot_commit(store):
+    old_election = await win_election(store, "node")
+    await commit_operations(store)
+    async with run_coordinator(store) as current:
+        old = Coordinator(store, old_election, 3600)
+        with pytest.raises(LeadershipLostError):
             await old.commit_entries(create_entry(1))
-        assert old.committed_count == 0
+        assert (old.committed_count, current.leadership.epoch) == (0, 2)
         assert await current.count_keys() == {"leader": 1}
 
 
-async def test_deposed_leader_stops_even_if_its_reads_fail(client, monkeypatch):
+async def test_deposed_leader_stops_even_if_its_reads_fail(store, monkeypatch):
     read_started = asyncio.Event()
 
     async def fail_read(reader, tags):
         read_started.set()
-        raise EtcdError("required revision has been compacted")
+        raise StoreError("required revision has been compacted")
 
     monkeypatch.setattr(SnapshotReader, "read_indexes", fail_read)
-    async with run_coordinator(client) as old:
+    async with run_coordinator(store) as old:
         old.append_entries(SessionDeleted(1))
         await read_started.wait()
-        await client.send_request("kv/deleterange", {"key": old.leadership.keys.leader}, Response)
+        await commit_operations(store)
         with pytest.raises(LeadershipLostError):
             await asyncio.wait_for(old.task, 10)
 
 
-async def test_lost_responses_and_late_duplicates_have_no_effect(client, monkeypatch):
-    send_request = client.send_request
-    generator = random.Random(1)
-    writes = []
-
-    async def send_unreliably(path, request, response_type, **options):
-        response = await send_request(path, request, response_type, **options)
-        if "compare" in request and request not in writes:
-            writes.append(request)
-            assert not (await send_request(path, generator.choice(writes), response_type)).succeeded
-            raise EtcdError("timed out")
-        return response
-
-    monkeypatch.setattr(client, "send_request", send_unreliably)
-    async with run_coordinator(client) as coordinator:
-        assert coordinator.leadership.epoch == 1
-        await coordinator.commit_entries(create_entry(1))
-        for index in range(20):
-            await coordinator.commit_entries(*create_tokens(1, index, index + 1))
-        assert await coordinator.load_tokens(1) == list(range(20))
-
-
-async def test_resent_history_is_stored_once_per_tenant(client):
-    async with run_coordinator(client) as coordinator:
+async def test_resent_history_is_stored_once_per_tenant(store):
+    async with run_coordinator(store) as coordinator:
         await coordinator.commit_entries(create_entry(1, 4096, seed=0))
-        selection = select_prefix(coordinator.leadership.keys.root + b"chunk/")
-        before = await client.send_request("kv/range", selection, RangeResponse)
+        key_range = KeyRange.from_prefix(coordinator.leadership.keys.root + b"chunk/")
+        before = await read_current_range(store, key_range)
         await coordinator.commit_entries(create_entry(2, 4200, seed=0))
-        after = await client.send_request("kv/range", selection, RangeResponse)
-        assert sum(item not in before.kvs for item in after.kvs) == 1
+        after = await read_current_range(store, key_range)
+        assert sum(item not in before for item in after) == 1
         await coordinator.commit_entries(create_entry(3, 4096, seed=0, tenant="other"))
         assert (await coordinator.count_keys())["chunk"] == 9
 
 
-async def test_deletion_removes_all_keys_except_shared_chunks(client):
+async def test_deletion_removes_all_keys_except_shared_chunks(store):
     kept = create_entry(2, 2048, seed=0)
-    async with run_coordinator(client) as coordinator:
+    async with run_coordinator(store) as coordinator:
         await coordinator.commit_entries(create_entry(1, 5000, seed=0), kept)
-    async with run_coordinator(client) as coordinator:
+    async with run_coordinator(store) as coordinator:
         await coordinator.commit_entries(SessionDeleted(1))
         await coordinator.wait_for_key_counts(chunk=2, index=1, id=1, session=1)
         assert (await coordinator.log.load_tagged_sessions([1, 2]))[0].request == kept.request
@@ -148,9 +126,9 @@ async def test_deletion_removes_all_keys_except_shared_chunks(client):
         assert await coordinator.count_keys() == {"leader": 1}
 
 
-async def test_deleted_id_can_be_opened_again(client):
+async def test_deleted_id_can_be_opened_again(store):
     reopened = create_entry(2, session_id="id")
-    async with run_coordinator(client) as coordinator:
+    async with run_coordinator(store) as coordinator:
         await coordinator.commit_entries(
             create_entry(1, session_id="id"), *create_tokens(1, 0, 3), SessionDeleted(1), reopened
         )
@@ -158,10 +136,10 @@ async def test_deleted_id_can_be_opened_again(client):
         assert await coordinator.log.load_sessions(["id"]) == {"id": expected}
 
 
-async def test_sessions_expire_unless_loaded(client):
-    async with run_coordinator(client) as coordinator:
+async def test_sessions_expire_unless_loaded(store):
+    async with run_coordinator(store) as coordinator:
         await coordinator.commit_entries(*map(create_entry, range(20)), *create_tokens(3, 0, 5))
-    async with run_coordinator(client, retention_s=0.1) as coordinator:
+    async with run_coordinator(store, retention_s=0.1) as coordinator:
         coordinator.loaded_tags = {0}
         await wait_until(lambda: sorted(coordinator.expired_tags) == list(range(1, 20)))
         assert await coordinator.load_tokens(0) == []
@@ -170,12 +148,12 @@ async def test_sessions_expire_unless_loaded(client):
         assert await coordinator.count_keys() == {"leader": 1}
 
 
-async def test_chunks_of_an_interrupted_opening_are_collected(client):
-    async with run_coordinator(client) as coordinator:
+async def test_chunks_of_an_interrupted_opening_are_collected(store):
+    async with run_coordinator(store) as coordinator:
         await coordinator.commit_entries(create_entry(1, 10))
         commit_count = 0
 
-        def stop_at_second_commit(entry_count):
+        def stop_at_second_commit(entry_count, deferred_tags):
             nonlocal commit_count
             commit_count += 1
             if commit_count == 2:
@@ -185,20 +163,21 @@ async def test_chunks_of_an_interrupted_opening_are_collected(client):
         coordinator.handle_commit = stop_at_second_commit
         await wait_until(coordinator.task.done)
         assert (await coordinator.count_keys())["chunk"] > 50
-    async with run_coordinator(client) as coordinator:
+    async with run_coordinator(store) as coordinator:
         assert await coordinator.log.load_tagged_sessions([2]) == []
         await coordinator.wait_for_key_counts(chunk=1)
 
 
 @pytest.mark.parametrize("kind", ["chunk", "index", "session"])
-async def test_damaged_record_is_reported_by_key_and_affects_one_session(client, caplog, kind):
-    async with run_coordinator(client) as coordinator:
+async def test_damaged_record_is_reported_by_key_and_affects_one_session(store, caplog, kind):
+    async with run_coordinator(store) as coordinator:
         await coordinator.commit_entries(create_entry(1), *create_tokens(1, 0, 3))
         await coordinator.wait_for_key_counts(batch=0)
-        selection = select_prefix(coordinator.leadership.keys.root + kind.encode())
-        item = (await client.send_request("kv/range", selection, RangeResponse)).kvs[-1]
+        key_range = KeyRange.from_prefix(coordinator.leadership.keys.root + kind.encode())
+        item = (await read_current_range(store, key_range))[-1]
         value = item.value[:-2] + bytes([item.value[-2] ^ 1]) + item.value[-1:]
-        await client.send_request("kv/put", {"key": item.key, "value": value}, Response)
+    await commit_operations(store, Put(item.key, value))
+    async with run_coordinator(store) as coordinator:
         await coordinator.commit_entries(create_entry(2))
         sessions = await coordinator.log.load_sessions(["session-1", "session-2"])
         assert list(sessions) == ["session-2"]
@@ -206,50 +185,51 @@ async def test_damaged_record_is_reported_by_key_and_affects_one_session(client,
 
 
 @pytest.mark.parametrize("is_damaged", [False, True])
-async def test_reused_id_of_a_replayed_session_names_the_new_one(client, monkeypatch, is_damaged):
+async def test_reused_id_of_a_replayed_session_names_the_new_one(store, monkeypatch, is_damaged):
     monkeypatch.setattr(writer, "CHECKPOINT_INTERVAL_S", math.inf)
-    async with run_coordinator(client) as coordinator:
+    async with run_coordinator(store) as coordinator:
         await coordinator.commit_entries(create_entry(1, session_id="id"), *create_tokens(1, 0, 3))
-    async with run_coordinator(client) as coordinator:
-        if is_damaged:
-            request = {"key": coordinator.leadership.keys.get_header_key(1), "value": b"damaged"}
-            await client.send_request("kv/put", request, Response)
-        else:
+    if is_damaged:
+        await commit_operations(
+            store, Put(coordinator.leadership.keys.get_header_key(1), b"damaged")
+        )
+    async with run_coordinator(store) as coordinator:
+        if not is_damaged:
             await coordinator.commit_entries(SessionDeleted(1))
         await coordinator.commit_entries(create_entry(2, session_id="id"))
         assert (await coordinator.log.load_sessions(["id"]))["id"].tag == 2
 
 
-async def test_sessions_that_exceed_one_response_are_loaded(client):
+async def test_sessions_that_exceed_one_response_are_loaded(store):
     entries = [
         SessionOpened(
             tag, msgspec.structs.replace(create_entry(tag).request, metadata=bytes(10**6)), 0
         )
         for tag in range(5)
     ]
-    async with run_coordinator(client) as coordinator:
+    async with run_coordinator(store) as coordinator:
         await coordinator.commit_entries(*entries)
         sessions = await coordinator.log.load_tagged_sessions(range(5))
     assert [session.request for session in sessions] == [entry.request for entry in entries]
 
 
-async def test_batch_records_that_exceed_one_response_are_replayed(client, monkeypatch):
+async def test_batch_records_that_exceed_one_response_are_replayed(store, monkeypatch):
     monkeypatch.setattr(writer, "CHECKPOINT_INTERVAL_S", math.inf)
     tags, token_count, page_size = [0, 2**64 - 1], 200_000, writer.MAX_TOKEN_COUNT // 2
-    async with run_coordinator(client) as coordinator:
+    async with run_coordinator(store) as coordinator:
         coordinator.append_entries(*map(create_entry, tags))
         for start in range(1, token_count, page_size):  # A token takes at least 12 bytes.
             positions = sorted(2 * list(range(start, start + page_size)))
             coordinator.append_entries(TokensAppended(tags * page_size, positions, positions))
         await coordinator.commit_entries()
-    async with run_coordinator(client) as coordinator, asyncio.timeout(60):
+    async with run_coordinator(store) as coordinator, asyncio.timeout(60):
         assert await coordinator.load_tokens(0) == list(range(1, token_count + 1))
 
 
-async def test_invalid_entries_are_never_committed(client):
+async def test_invalid_entries_are_never_committed(store):
     request = msgspec.structs.replace(create_entry(2).request, metadata=bytes(2**21))
     with pytest.raises(ValueError, match="position is 3 for tag 1, expected 2"):
-        async with run_coordinator(client) as coordinator:
+        async with run_coordinator(store) as coordinator:
             with pytest.raises(ValueError, match="epoch is 5, expected 2"):
                 coordinator.append_entries(EpochAdvanced(5, b""))
             with pytest.raises(ValueError, match="HeaderRecord has"):
@@ -280,13 +260,12 @@ def generate_entry(generator, sessions, new_tag):
 
 
 @pytest.mark.parametrize("seed", range(2))
-async def test_random_history_matches_a_model_across_takeovers(client, monkeypatch, seed):
-    monkeypatch.setattr(election, "TAKEOVER_TIMEOUT_S", 0)
+async def test_random_history_matches_a_model_across_takeovers(store, monkeypatch, seed):
     generator = random.Random(seed)
     sessions = {}
     tag_count = 0
     for _ in range(12):
-        async with run_coordinator(client) as coordinator:
+        async with run_coordinator(store) as coordinator:
             for _ in range(generator.randrange(1, 8)):
                 loaded = await coordinator.log.load_tagged_sessions(range(tag_count))
                 assert loaded == list(sessions.values())
@@ -295,6 +274,6 @@ async def test_random_history_matches_a_model_across_takeovers(client, monkeypat
                     tag_count += isinstance(entry, SessionOpened)
                     coordinator.append_entries(entry)
                 await coordinator.commit_entries()
-    async with run_coordinator(client) as coordinator:
+    async with run_coordinator(store) as coordinator:
         await coordinator.commit_entries(*map(SessionDeleted, sessions))
         await coordinator.wait_for_key_counts(chunk=0, batch=0, session=0, index=0, id=0)

@@ -29,7 +29,7 @@ def test_overlapping_segments_merge_without_repeating_logprobs():
     assert merged == whole
 
 
-async def test_logprobs_that_exceed_one_transaction_survive_checkpoints(client, monkeypatch):
+async def test_logprobs_that_exceed_one_transaction_survive_checkpoints(store, monkeypatch):
     token_ids, size = list(range(10_000)), SAMPLING.logprob_bytes
     logprobs = random.Random(0).randbytes(len(token_ids) * size)
     plain, opened = create_entry(1, 8), create_entry(2, 8)
@@ -44,11 +44,11 @@ async def test_logprobs_that_exceed_one_transaction_survive_checkpoints(client, 
     ]
     with monkeypatch.context() as patch:
         patch.setattr(writer, "CHECKPOINT_INTERVAL_S", math.inf)
-        async with run_coordinator(client) as first:
+        async with run_coordinator(store) as first:
             await first.commit_entries(plain, opened, *entries, SessionFinished(2, "length"))
             assert await first.log.load_tagged_sessions([1, 2]) == expected
-    async with run_coordinator(client) as second:
+    async with run_coordinator(store) as second:
         assert await second.log.load_tagged_sessions([1, 2]) == expected
         await second.wait_for_key_counts(batch=0)
-    async with run_coordinator(client) as third:
+    async with run_coordinator(store) as third:
         assert await third.log.load_tagged_sessions([1, 2]) == expected

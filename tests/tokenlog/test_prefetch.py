@@ -19,9 +19,9 @@ async def run_checkpoint(leader, monkeypatch):
     set_checkpoint_interval(monkeypatch, float("inf"))
 
 
-async def test_commits_after_the_last_fetch_are_not_missed(client, monkeypatch):
-    prefetcher, entries = SessionPrefetcher(client, "test"), list(map(create_entry, range(1, 5)))
-    async with run_coordinator(client) as leader:
+async def test_commits_after_the_last_fetch_are_not_missed(store, monkeypatch):
+    prefetcher, entries = SessionPrefetcher(store), list(map(create_entry, range(1, 5)))
+    async with run_coordinator(store) as leader:
         await leader.commit_entries(*entries, *create_tokens(1, 0, 3))
         await run_checkpoint(leader, monkeypatch)
         await leader.commit_entries(
@@ -34,7 +34,7 @@ async def test_commits_after_the_last_fetch_are_not_missed(client, monkeypatch):
             SessionDeleted(3),
             *create_tokens(4, 0, 2),
         )
-    async with run_coordinator(client, prefetcher=prefetcher) as leader:
+    async with run_coordinator(store, prefetcher=prefetcher) as leader:
         await run_checkpoint(leader, monkeypatch)
         assert await leader.log.load_prefetched_sessions(SESSION_IDS) == {
             "session-1": StoredSession(1, entries[0].request, 7, list(range(9)), None),
@@ -44,9 +44,9 @@ async def test_commits_after_the_last_fetch_are_not_missed(client, monkeypatch):
         assert await leader.load_tokens(4) == [0, 1]
 
 
-async def test_checkpoint_of_unfetched_tokens_makes_the_leader_read(client, monkeypatch):
-    lagging, current = (SessionPrefetcher(client, "test") for _ in range(2))
-    async with run_coordinator(client) as leader:
+async def test_checkpoint_of_unfetched_tokens_makes_the_leader_read(store, monkeypatch):
+    lagging, current = (SessionPrefetcher(store) for _ in range(2))
+    async with run_coordinator(store) as leader:
         await run_checkpoint(leader, monkeypatch)
         await leader.commit_entries(create_entry(1), *create_tokens(1, 0, 3))
         await lagging.fetch_sessions()
@@ -56,23 +56,23 @@ async def test_checkpoint_of_unfetched_tokens_makes_the_leader_read(client, monk
         await leader.commit_entries(*create_tokens(1, 6, 9))
         await current.fetch_sessions()
     assert current.cache.sessions[1].output.token_ids == list(range(9))
-    async with run_coordinator(client, prefetcher=lagging) as leader:
+    async with run_coordinator(store, prefetcher=lagging) as leader:
         assert not await leader.log.load_prefetched_sessions(SESSION_IDS)
         assert await leader.load_tokens(1) == list(range(9))
 
 
-async def test_cache_survives_only_the_next_election(client, monkeypatch):
-    winner, loser = (SessionPrefetcher(client, "test") for _ in range(2))
-    async with run_coordinator(client) as leader:
+async def test_cache_survives_only_the_next_election(store, monkeypatch):
+    winner, loser = (SessionPrefetcher(store) for _ in range(2))
+    async with run_coordinator(store) as leader:
         await run_checkpoint(leader, monkeypatch)
         await leader.commit_entries(create_entry(1), create_entry(2), *create_tokens(1, 0, 5))
         await winner.fetch_sessions()
         await loser.fetch_sessions()
-    async with run_coordinator(client) as leader:
+    async with run_coordinator(store) as leader:
         await winner.fetch_sessions()
     cache = winner.take_cache(leader.leadership.previous_nonce)
     assert (list(cache.sessions), len(cache.chunks)) == ([1], 3)
     cache.evict_items(seen_before=time.monotonic())
     assert not (cache.sessions or cache.chunks or cache.records)
-    async with run_coordinator(client, prefetcher=loser) as leader:
+    async with run_coordinator(store, prefetcher=loser) as leader:
         assert not await leader.log.load_prefetched_sessions(SESSION_IDS)

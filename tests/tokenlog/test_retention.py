@@ -2,16 +2,16 @@
 
 import asyncio
 import contextlib
-import math
 import random
 import time
 from types import SimpleNamespace
 
 import pytest
 
-from splitserve.tokenlog import election, log, orphans
+from splitserve.tokenlog import log, orphans
 from splitserve.tokenlog.entries import SessionFinished
 from splitserve.tokenlog.orphans import OrphanCollector
+from splitserve.tokenlog.reader import read_leader_record
 from tests.tokenlog.harness import create_entry, create_tokens, run_coordinator, wait_until
 
 HOUR_S = 3600
@@ -19,31 +19,35 @@ HOUR_S = 3600
 
 @pytest.fixture(autouse=True)
 def shorten_timeouts(monkeypatch):
-    monkeypatch.setattr(election, "TAKEOVER_TIMEOUT_S", 0.05)
     monkeypatch.setattr(orphans, "ORPHAN_TIMEOUT_S", 1.0)
     monkeypatch.setattr(orphans, "POLL_INTERVAL_S", 0.05)
 
 
 @contextlib.asynccontextmanager
-async def run_collector(client, retention_s):
-    async with asyncio.TaskGroup() as tasks:
-        task = tasks.create_task(OrphanCollector(client, "new", "node", retention_s).run())
+async def run_collector(store, retention_s):
+    async with store.open_cluster_log("new") as own_log, asyncio.TaskGroup() as tasks:
+        task = tasks.create_task(OrphanCollector(own_log, "node", retention_s).run())
         yield
         task.cancel()
 
 
 async def wait_for_collector(coordinator, min_log_time=0.0):
-    def is_collecting(leader):
-        return leader.record.is_collector and leader.record.log_time >= min_log_time
+    async def is_collecting():
+        leader = await read_leader_record(coordinator.store)
+        return leader.is_collector and leader.log_time >= min_log_time
 
-    async with asyncio.timeout(60):
-        keys = coordinator.leadership.keys
-        await election.watch_leader(coordinator.client, keys, is_collecting, 0.05)
+    await wait_until(is_collecting)
+
+
+@pytest.fixture
+async def second_store(store):
+    async with store.open_cluster_log(f"{store.cluster_name}-second") as second_store:
+        yield second_store
 
 
 @pytest.mark.parametrize("seed", range(3))
 async def test_clock_jumps_and_takeovers_neither_shorten_nor_prevent_expiry(
-    client, monkeypatch, seed
+    store, monkeypatch, seed
 ):
     """Every term is shorter than the retention, so age must accumulate across takeovers."""
     generator, retention_s, get_real_time = random.Random(seed), 1.5, time.time
@@ -60,7 +64,7 @@ async def test_clock_jumps_and_takeovers_neither_shorten_nor_prevent_expiry(
     async with asyncio.timeout(60):
         while stored_count != 0:
             step_clock()
-            async with run_coordinator(client, retention_s=retention_s) as coordinator:
+            async with run_coordinator(store, retention_s=retention_s) as coordinator:
                 coordinator.handle_expiry = record_expiry
                 for _ in range(generator.randint(4, 8)):
                     if (tag := len(write_times)) < 15:
@@ -75,8 +79,8 @@ async def test_clock_jumps_and_takeovers_neither_shorten_nor_prevent_expiry(
     assert min(expiry_times[tag] - write_times[tag] for tag in expiry_times) >= retention_s
 
 
-async def test_jump_of_the_monotonic_clock_does_not_age_sessions(client, monkeypatch):
-    async with run_coordinator(client, retention_s=HOUR_S) as coordinator:
+async def test_jump_of_the_monotonic_clock_does_not_age_sessions(store, monkeypatch):
+    async with run_coordinator(store, retention_s=HOUR_S) as coordinator:
         await coordinator.commit_entries(create_entry(1))
         clock = SimpleNamespace(monotonic=lambda: time.monotonic() + 3 * HOUR_S)
         monkeypatch.setattr(log, "time", clock)
@@ -85,12 +89,12 @@ async def test_jump_of_the_monotonic_clock_does_not_age_sessions(client, monkeyp
         assert await coordinator.load_tokens(1) == []
 
 
-async def test_orphaned_clusters_expire_by_their_own_retention(client):
-    async with run_coordinator(client, "long", retention_s=HOUR_S) as long:
+async def test_orphaned_clusters_expire_by_their_own_retention(store, second_store):
+    async with run_coordinator(store, retention_s=HOUR_S) as long:
         await long.commit_entries(create_entry(1), *create_tokens(1, 0, 3))
-    async with run_collector(client, retention_s=0.1), run_collector(client, retention_s=HOUR_S):
+    async with run_collector(store, retention_s=0.1), run_collector(store, retention_s=HOUR_S):
         await wait_for_collector(long)
-        async with run_coordinator(client, "short", retention_s=2) as short:
+        async with run_coordinator(second_store, retention_s=2) as short:
             write_time = time.monotonic()
             await short.commit_entries(create_entry(1), create_entry(2), SessionFinished(2, "stop"))
 
@@ -100,17 +104,16 @@ async def test_orphaned_clusters_expire_by_their_own_retention(client):
         await wait_until(has_expired_session)
         assert time.monotonic() - write_time >= 2
         await short.wait_for_key_counts(index=0, id=0, session=0, chunk=0, batch=0)
-    async with run_coordinator(client, "long") as long:
+    async with run_coordinator(store) as long:
         assert await long.load_tokens(1) == [0, 1, 2]
 
 
-async def test_returning_coordinator_replaces_a_collector_without_a_timeout(client, monkeypatch):
-    monkeypatch.setattr(election, "TAKEOVER_TIMEOUT_S", math.inf)
-    async with run_coordinator(client) as coordinator:
+async def test_returning_coordinator_replaces_a_collector_without_a_timeout(store):
+    async with run_coordinator(store) as coordinator:
         await coordinator.commit_entries(create_entry(1), *create_tokens(1, 0, 3))
-    async with run_collector(client, retention_s=0.1):
+    async with run_collector(store, retention_s=0.1):
         await wait_for_collector(coordinator, min_log_time=2)
-        async with run_coordinator(client) as coordinator:
+        async with run_coordinator(store) as coordinator:
             await asyncio.sleep(2 * orphans.ORPHAN_TIMEOUT_S)  # It is not deposed while it runs.
             await coordinator.commit_entries(*create_tokens(1, 3, 5))
             assert await coordinator.load_tokens(1) == list(range(5))

@@ -8,12 +8,14 @@ import random
 import msgspec
 import pytest
 
-from splitserve.tokenlog import etcd_space, space
+from splitserve.tokenlog import space
 from splitserve.tokenlog.catalog import Catalog, build_index
 from splitserve.tokenlog.chunks import split_prompt
 from splitserve.tokenlog.entries import SessionDeleted, SessionFinished, TokensAppended
-from splitserve.tokenlog.etcd import EtcdError
-from splitserve.tokenlog.etcd_messages import Response
+from splitserve.tokenlog.etcd import space_monitor as etcd_space
+from splitserve.tokenlog.etcd.client import EtcdError
+from splitserve.tokenlog.etcd.messages import Response
+from splitserve.tokenlog.etcd.store import EtcdStore
 from splitserve.tokenlog.records import IndexRecord, Segment
 from splitserve.tokenlog.space import SpaceLedger, StoreUsage
 from tests.tokenlog.harness import (
@@ -66,15 +68,14 @@ def create_long_answer(tag, max_tokens):
 
 async def test_one_tenant_cannot_fill_the_log_and_its_open_sessions_finish(small_cluster):
     async with (
-        small_cluster.create_client() as client,
-        run_monitor(small_cluster, client) as monitor,
-        run_coordinator(client) as coordinator,
+        small_cluster.create_store() as store,
+        run_coordinator(store) as coordinator,
     ):
 
         def reserve_space(entry):
-            return coordinator.log.reserve_space(entry.request, monitor.usage)
+            return coordinator.log.reserve_space(entry.request, store.get_usage())
 
-        assert monitor.usage.quota_bytes == QUOTA_BYTES
+        assert (await wait_until(store.get_usage)).quota_bytes == QUOTA_BYTES
         tags = []
         while not (refusal := reserve_space(entry := create_entry(len(tags), 8000))):
             await coordinator.commit_entries(entry)
@@ -86,15 +87,19 @@ async def test_one_tenant_cannot_fill_the_log_and_its_open_sessions_finish(small
             coordinator.append_entries(TokensAppended(tags, [position] * len(tags), tags))
         await coordinator.commit_entries(*(SessionFinished(tag, "length") for tag in tags))
         await coordinator.wait_for_key_counts(batch=0)
-        assert 0.3 * QUOTA_BYTES < monitor.usage.used_bytes < monitor.usage.capacity_bytes
+        usage = store.get_usage()
+        assert 0.3 * QUOTA_BYTES < usage.used_bytes < usage.capacity_bytes
 
         await coordinator.commit_entries(*map(SessionDeleted, tags))
         assert reserve_space(entry) is None
 
 
 async def test_deletion_expiry_and_election_survive_an_exhausted_quota(small_cluster):
-    async with small_cluster.create_client() as client:
-        async with run_coordinator(client) as coordinator:
+    async with (
+        small_cluster.create_client() as client,
+        EtcdStore(client, None, "test", 0.7) as store,
+    ):
+        async with run_coordinator(store) as coordinator:
             await coordinator.commit_entries(create_entry(1), create_entry(2))
             await exhaust_quota(client)
             coordinator.append_entries(SessionDeleted(1), TokensAppended([2], [1], [7]))
@@ -106,19 +111,19 @@ async def test_deletion_expiry_and_election_survive_an_exhausted_quota(small_clu
         await exhaust_quota(client)
         async with (
             run_monitor(small_cluster, client),
-            run_coordinator(client, retention_s=0.1) as coordinator,
+            run_coordinator(store, retention_s=0.1) as coordinator,
         ):
             await coordinator.wait_for_key_counts(index=0, session=0, chunk=0)
 
 
-async def test_reservation_outlasts_a_takeover_and_ends_with_the_answer(client):
+async def test_reservation_outlasts_a_takeover_and_ends_with_the_answer(store):
     first, second = (create_long_answer(tag, 400_000) for tag in (1, 2))
-    async with run_coordinator(client) as coordinator:
+    async with run_coordinator(store) as coordinator:
         assert coordinator.log.reserve_space(first.request, EMPTY_STORE) is None
         assert coordinator.log.reserve_space(second.request, EMPTY_STORE)
         await coordinator.commit_entries(first)
         expected = coordinator.log.get_space_utilization(EMPTY_STORE)
-    async with run_coordinator(client) as coordinator:
+    async with run_coordinator(store) as coordinator:
         await wait_until(lambda: coordinator.log.get_space_utilization(EMPTY_STORE) == expected)
         assert coordinator.log.reserve_space(second.request, EMPTY_STORE)
         await coordinator.commit_entries(SessionFinished(1, "cancelled"))

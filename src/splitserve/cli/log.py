@@ -60,8 +60,8 @@ def run_log(
     ] = False,
 ) -> None:
     """Run a log node: an etcd member under a supervisor."""
-    from splitserve.tokenlog.member.config import MemberConfig, parse_members
-    from splitserve.tokenlog.member.supervisor import StartMode, supervise_member
+    from splitserve.tokenlog.etcd.member.config import MemberConfig, parse_members
+    from splitserve.tokenlog.etcd.member.supervisor import StartMode, supervise_member
 
     switches = {
         StartMode.CREATE: create,

@@ -26,7 +26,7 @@ from splitserve.cluster.processes import ProcessTable, wait_for_exit
 from splitserve.cluster.settings import ClusterOptions
 from splitserve.cluster.topology import Role, Topology, build_command, build_environment
 from splitserve.errors import UserError
-from splitserve.tokenlog.install import find_etcd
+from splitserve.tokenlog.etcd.executable import find_etcd
 
 logger = logging.getLogger(__name__)
 

@@ -114,8 +114,8 @@ class CoordinatorCore:
                 self._handle_group_message(index, message)
             case events.Tick():
                 self._handle_tick()
-            case events.EntriesCommitted(entry_count):
-                self._commits.record_commit(entry_count)
+            case events.EntriesCommitted(entry_count, deferred_tags):
+                self._commits.record_commit(entry_count, deferred_tags)
             case events.GatewayMessage(gateway_id, message):
                 self._handle_gateway_message(gateway_id, message)
             case events.GatewayDisconnected(gateway_id):

@@ -1,6 +1,6 @@
 """The boundary of the I/O-free core: the events that go in and the effects that come out."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass
 
 from splitserve.membership.effects import WorkerEffect
@@ -43,6 +43,7 @@ class EntriesCommitted:
     """Also raised by the log's idle heartbeats, so its absence means that there is no quorum."""
 
     entry_count: int
+    deferred_tags: Set[int] = frozenset()  # Sessions with uncommitted entries among those.
 
 
 @dataclass(slots=True)

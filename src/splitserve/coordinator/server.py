@@ -25,14 +25,12 @@ from splitserve.rpc.endpoint import Endpoint
 from splitserve.settings import Settings
 from splitserve.tokenlog.chunks import TOKEN_SIZE
 from splitserve.tokenlog.commit_queue import LOG_OUTAGE
-from splitserve.tokenlog.damage_reports import describe_log_problem
+from splitserve.tokenlog.connection import run_with_store
 from splitserve.tokenlog.election import win_election
-from splitserve.tokenlog.etcd import EtcdClient
-from splitserve.tokenlog.etcd_space import OUT_OF_SPACE, EtcdSpaceMonitor
-from splitserve.tokenlog.install import check_server_versions
+from splitserve.tokenlog.health import LogHealth
 from splitserve.tokenlog.orphans import OrphanCollector
 from splitserve.tokenlog.prefetch import SessionPrefetcher
-from splitserve.tokenlog.transaction import LeadershipLostError
+from splitserve.tokenlog.store import LeadershipLostError, LogStore
 
 logger = logging.getLogger(__name__)
 
@@ -65,50 +63,50 @@ class CoordinatorServer:
         self._reserve = HeapReserve(estimate_takeover_bytes(config.topology, config.settings))
         self._term: Term | None = None
         self._min_epoch = 1  # Of its next term. It exceeds the log's only after a rollback.
-        self._log_space = EtcdSpaceMonitor(config.etcd_endpoints, config.credentials)
-        self._log_leader: str | None = None
-        self._log_problem: str | None = "the log's members have not answered yet"
+        self._log_health = LogHealth()
 
     async def run(self) -> None:
         config = self._config
         gc.set_threshold(GC_THRESHOLD)
         listener = await self._endpoint.listen(config.host, config.port, self._gateways)
         try:
-            async with (
-                EtcdClient(config.etcd_endpoints, config.credentials) as etcd,
-                asyncio.TaskGroup() as tasks,
-            ):
+            async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._send_announcements())
-                tasks.create_task(self._check_log(etcd))
-                tasks.create_task(self._log_space.run(etcd))
-                collector = OrphanCollector(
-                    etcd, config.cluster_name, config.name, config.retention_s
-                )
-                tasks.create_task(collector.run())
                 tasks.create_task(self._leader_transfer.run())
-                while True:
-                    await self._serve_term(etcd)
+                await run_with_store(
+                    config.etcd_endpoints,
+                    config.cluster_name,
+                    config.credentials,
+                    self._serve_terms,
+                )
         except* UserError as errors:
             raise get_first_error(errors) from None
         finally:
             listener.close()
             await self._pool.close()
 
-    async def _serve_term(self, etcd: EtcdClient) -> None:
+    async def _serve_terms(self, log_store: LogStore) -> None:
+        collector = OrphanCollector(log_store, self._config.name, self._config.retention_s)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._check_log(log_store))
+            tasks.create_task(collector.run())
+            while True:
+                await self._serve_term(log_store)
+
+    async def _serve_term(self, log_store: LogStore) -> None:
         await self._pool.fill()
         logger.info("standing by")
-        prefetcher = SessionPrefetcher(etcd, self._config.cluster_name)
+        prefetcher = SessionPrefetcher(log_store)
         endpoint = WarmEndpoint(self._config.credentials)
-        warm_up = follow_cluster_record(etcd, self._config.cluster_name, endpoint, self._pool)
+        warm_up = follow_cluster_record(log_store, endpoint, self._pool)
         async with asyncio.TaskGroup() as tasks:
             preparations = [
                 tasks.create_task(prefetcher.run()),
                 tasks.create_task(self._reserve.fill_reserve()),
                 tasks.create_task(warm_up),
             ]
-            leadership = await win_election(
-                etcd,
-                self._config.cluster_name,
+            election = await win_election(
+                log_store,
                 self._config.name,
                 self._leader_transfer.should_take_over,
                 min_epoch=self._min_epoch,
@@ -116,15 +114,15 @@ class CoordinatorServer:
             for task in preparations:
                 task.cancel()
         self._reserve.release_reserve()
+        leadership = election.leadership
         logger.info("elected at epoch %d", leadership.epoch)
         self._endpoint.epoch = leadership.epoch
         self._store.sent_bytes = 0
         self._term = Term(
             self._config,
             self._store,
-            etcd,
-            self._log_space,
-            leadership,
+            log_store,
+            election,
             self._gateways,
             self._pool,
             endpoint,
@@ -144,8 +142,9 @@ class CoordinatorServer:
             raise
         except* Exception:
             logger.exception("resigning after an internal error")
-        self._term = None
-        endpoint.close_idle_connections()
+        finally:
+            self._term = None
+            endpoint.close_idle_connections()
         self._leader_transfer.record_term_end()
 
     def _dispatch_event(self, event: Event) -> None:
@@ -165,19 +164,20 @@ class CoordinatorServer:
         status.gauges |= self._term.get_log_gauges()
         if status.gauges.get("log_space_utilization", 0) >= 1:
             status = status.add_degradation("log", "the token log has no space for new sessions")
-        if status.reason and self._log_space.is_out_of_space:  # The core sees only missing commits.
+        if status.reason and self._log_health.rejects_writes:  # The core sees only missing commits.
             status.reason = status.reason.replace(LOG_OUTAGE, "the token log rejects writes")
         if status.state == "unavailable" and any(w.state == "loading" for w in status.workers):
             status.reason = (
                 f"{status.reason}; {self._store.sent_bytes / 1e6:,.0f} MB of weights sent"
             )
-        return status.add_degradation("log", self._log_problem) if self._log_problem else status
+        problem = self._log_health.describe_problem()
+        return status.add_degradation("log", problem) if problem else status
 
     def _build_announcement(self) -> Announcement:
         return Announcement(
             self._config.name,
             self._endpoint.epoch,
-            self._log_leader,
+            self._log_health.leader_name,
             self._tokenizer_fingerprint,
             self._config.topology.context_length,
             self._get_status(),
@@ -185,8 +185,8 @@ class CoordinatorServer:
         )
 
     def _describe_startup_problem(self) -> str | None:
-        if self._log_space.is_out_of_space:
-            return f"waiting, because {OUT_OF_SPACE}"
+        if self._log_health.rejects_writes:
+            return f"waiting for {self._log_health.describe_problem()}"
         return self._term.describe_startup_problem() if self._term else None
 
     async def _send_announcements(self) -> None:
@@ -194,12 +194,7 @@ class CoordinatorServer:
             await asyncio.sleep(ANNOUNCEMENT_INTERVAL_S)
             self._gateways.send_announcement()
 
-    async def _check_log(self, etcd: EtcdClient) -> None:
-        await check_server_versions(etcd)
+    async def _check_log(self, log_store: LogStore) -> None:
         while True:
-            self._log_leader, self._log_problem = await asyncio.gather(
-                etcd.get_leader_name(), describe_log_problem(etcd)
-            )
-            if self._log_space.is_out_of_space:
-                self._log_problem = OUT_OF_SPACE
+            self._log_health = LogHealth(await log_store.get_member_health())
             await asyncio.sleep(LOG_CHECK_INTERVAL_S)

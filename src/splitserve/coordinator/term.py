@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 
 from splitserve.clock import TICK_INTERVAL_S
 from splitserve.coordinator import interface as events
@@ -20,12 +20,11 @@ from splitserve.protocol.session import SessionRequest
 from splitserve.protocol.worker import Hello
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.sessions.effects import LoadSession, LoadTags, SendToGateway
-from splitserve.tokenlog.election import Leadership
-from splitserve.tokenlog.etcd import EtcdClient
-from splitserve.tokenlog.etcd_space import EtcdSpaceMonitor
+from splitserve.tokenlog.election import Election
 from splitserve.tokenlog.log import TokenLog
 from splitserve.tokenlog.prefetch import PrefetchCache
 from splitserve.tokenlog.reader import split_sequence
+from splitserve.tokenlog.store import LogStore
 
 logger = logging.getLogger(__name__)
 
@@ -46,9 +45,8 @@ class Term:
         self,
         config: CoordinatorConfig,
         store: ModelStore,
-        etcd: EtcdClient,
-        log_space: EtcdSpaceMonitor,
-        leadership: Leadership,
+        log_store: LogStore,
+        election: Election,
         gateways: GatewayServer,
         pool: GroupProcessPool,
         endpoint: Endpoint,
@@ -57,10 +55,10 @@ class Term:
         self.core: CoordinatorCore | None = None  # Set only while the term serves.
         self._config = config
         self._store = store
-        self._leadership = leadership
+        self._leadership = election.leadership
         self._gateways = gateways
-        self._log_space = log_space
-        self._log = TokenLog(etcd, leadership, self, config.retention_s, prefetched)
+        self._log_store = log_store
+        self._log = TokenLog(log_store, election, self, config.retention_s, prefetched)
         self._worker_problems: dict[str, str] = {}
         self._endpoint = endpoint
         self._pool = pool
@@ -114,7 +112,7 @@ class Term:
         return self._log.counters
 
     def get_log_gauges(self) -> dict[str, float]:
-        if (usage := self._log_space.usage) is None:
+        if (usage := self._log_store.get_usage()) is None:
             return {}
         return {
             "log_used_bytes": usage.used_bytes,
@@ -144,8 +142,8 @@ class Term:
 
     # LogListener
 
-    def handle_commit(self, entry_count: int) -> None:
-        self.dispatch_event(events.EntriesCommitted(entry_count))
+    def handle_commit(self, entry_count: int, deferred_tags: Set[int]) -> None:
+        self.dispatch_event(events.EntriesCommitted(entry_count, deferred_tags))
 
     def handle_expiry(self, tags: Sequence[int]) -> None:
         self.dispatch_event(events.SessionsExpired(tags))
@@ -186,7 +184,7 @@ class Term:
         process.send_message(start)
 
     def _reserve_log_space(self, request: SessionRequest) -> str | None:
-        usage = self._log_space.usage
+        usage = self._log_store.get_usage()
         return self._log.reserve_space(request, usage) if usage else None
 
     def _load_session(self, session_id: str) -> None:

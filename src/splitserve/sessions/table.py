@@ -10,7 +10,6 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from functools import partial
 from typing import TypeGuard
 
 from splitserve.clock import Clock
@@ -347,7 +346,7 @@ class SessionTable:
             self._tokens[tag].append(token_id)
         for row, logprobs in entry.logprobs.items():
             self._sessions_by_tag[entry.tags[row]].logprobs.extend(logprobs)
-        self._commits.append_entry(entry, partial(self._deliver_tokens, entry))
+        self._commits.append_tokens(entry, self._deliver_tokens)
 
     def _deliver_tokens(self, entry: TokensAppended) -> None:
         self._positions.update(zip(entry.tags, entry.positions, strict=True))
@@ -364,7 +363,7 @@ class SessionTable:
 
         delivery = self._deliveries[session.tag]
         delivery.pending_reply_count += 1
-        self._commits.run_after_commit(send_reply)
+        self._commits.run_after_commit(send_reply, session.tag)
 
     def _send_page(
         self, channel: Channel, command: SessionCommand, session: Session, *, subscribe: bool

@@ -1,1 +1,1 @@
-"""The replicated token log, the election and the supervisor of an etcd member."""
+"""The replicated token log and the election, on the quorum journal or on etcd."""

@@ -40,7 +40,7 @@ class Catalog:
         self.is_complete = False
         self.sessions: dict[int, IndexRecord] = {}
         self.space = SpaceLedger()
-        self._retention_s = retention_s
+        self.retention_s = retention_s
         self._expiry_heap: list[tuple[float, int]] = []
         # One counter per first digest byte, because resizing a single one would block the loop.
         self._reference_counts = [Counter[bytes]() for _ in range(BUCKET_COUNT)]
@@ -59,7 +59,7 @@ class Catalog:
         self._absent_tags.clear()
 
     def record_lookup(self, tag: int, record: IndexRecord | None) -> None:
-        """Record what etcd holds for `tag`, unless this catalog has newer information."""
+        """Record what the store holds for `tag`, unless this catalog has newer information."""
         if self.is_known(tag):
             return
         if record:
@@ -69,7 +69,7 @@ class Catalog:
 
     def add_session(self, record: IndexRecord) -> None:
         self.sessions[record.tag] = record
-        heapq.heappush(self._expiry_heap, (record.write_time + self._retention_s, record.tag))
+        heapq.heappush(self._expiry_heap, (record.write_time + self.retention_s, record.tag))
         self.space.add_session(record)
         for chunk_index, digest in enumerate(record.split_digests()):
             counts = self._reference_counts[digest[0]]
@@ -127,7 +127,7 @@ class Catalog:
             _, tag = heapq.heappop(heap)
             if tag not in self.sessions:
                 continue
-            expiry_time = self.sessions[tag].write_time + self._retention_s
+            expiry_time = self.sessions[tag].write_time + self.retention_s
             if expiry_time > now:
                 heapq.heappush(heap, (expiry_time, tag))
             elif is_in_use(tag):

@@ -1,6 +1,6 @@
 """What a coordinator appends to the token log, and what it reads back."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from itertools import accumulate, compress
 
 import msgspec
@@ -45,6 +45,19 @@ class TokensAppended(Entry, frozen=True, tag=1):
         new_rows = list(accumulate(selectors, initial=0))
         logprobs = {new_rows[row]: data for row, data in self.logprobs.items() if selectors[row]}
         return TokensAppended(tags, positions, token_ids, logprobs)
+
+    def split_rows(self, tags: Set[int]) -> tuple["TokensAppended", dict[int, "TokensAppended"]]:
+        """Return the rows of the other sessions, and the rows of each of `tags` that has some."""
+        entries: dict[int, TokensAppended] = {}
+        if not tags or tags.isdisjoint(self.tags):
+            return self, entries
+        for tag, position, token_id, logprobs in self.iterate_rows():
+            if tag in tags:
+                row = TokensAppended(
+                    [tag], [position], [token_id], {0: logprobs} if logprobs else {}
+                )
+                entries.setdefault(tag, TokensAppended([], [], [])).extend_rows(row)
+        return self.select_rows([tag not in tags for tag in self.tags]), entries
 
 
 class SessionFinished(Entry, frozen=True, tag=2):

@@ -1,4 +1,4 @@
-"""The etcd keys of one cluster. Numbers have a fixed width, so key order is numeric order."""
+"""The keys of one cluster. Numbers have a fixed width, so key order is numeric order."""
 
 import re
 
@@ -12,7 +12,6 @@ from splitserve.errors import UserError
 BUCKET_COUNT = 256
 DIGEST_SIZE = 16
 ROOT_PREFIX = b"/splitserve/"
-REGISTRY_PREFIX = b"/splitserve-clusters/"  # Lists the cluster names without a scan of their keys.
 CLUSTER_NAME_PATTERN = re.compile(r"[\w.-]{1,64}", re.ASCII)
 
 
@@ -36,7 +35,6 @@ class KeySpace:
                 f"cluster name {cluster_name!r} must be 1 to 64 letters, digits, '.', '-' or '_'"
             )
         self.root = ROOT_PREFIX + cluster_name.encode() + b"/"
-        self.registration = REGISTRY_PREFIX + cluster_name.encode()
         self.leader = self.root + b"leader"
         self.state = self.root + b"state"
         self.batch_prefix = self.root + b"batch/"

@@ -7,25 +7,24 @@ import logging
 import random
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence, Set
 from typing import NoReturn, Protocol, TypeVar
+
+import msgspec
 
 from splitserve.errors import get_first_error
 from splitserve.protocol.session import SessionRequest
 from splitserve.tokenlog.catalog import Catalog, build_index
-from splitserve.tokenlog.election import Leadership
-from splitserve.tokenlog.entries import EpochAdvanced, LogEntry, StoredSession, TokensAppended
-from splitserve.tokenlog.etcd import EtcdClient
-from splitserve.tokenlog.etcd_messages import KeyValue, select_key, select_prefix
+from splitserve.tokenlog.election import Election
+from splitserve.tokenlog.entries import LogEntry, StoredSession
 from splitserve.tokenlog.keys import BUCKET_COUNT, hash_session_id, parse_key_suffix
 from splitserve.tokenlog.prefetch import PrefetchCache
 from splitserve.tokenlog.reader import SnapshotReader, skip_damaged_session, split_sequence
 from splitserve.tokenlog.records import BatchRecord, IndexRecord, decode_record
 from splitserve.tokenlog.space import StoreUsage
-from splitserve.tokenlog.transaction import LeadershipLostError
-from splitserve.tokenlog.writer import MAX_ENTRY_COUNT, Batch, LogWriter
-
-__all__ = ["LeadershipLostError", "LogListener", "TokenLog"]
+from splitserve.tokenlog.store import Item, KeyRange, LogStore
+from splitserve.tokenlog.waiting import retry_operation
+from splitserve.tokenlog.writer import Batch, LogWriter
 
 logger = logging.getLogger(__name__)
 
@@ -35,11 +34,7 @@ MIN_COMMIT_INTERVAL_S = 0.01
 MAX_COMMIT_INTERVAL_S = 0.025
 COMMIT_INTERVAL_PER_TOKEN_S = 15e-6
 HEARTBEAT_INTERVAL_S = 0.1
-COLLECTOR_HEARTBEAT_INTERVAL_S = 0.5  # Long enough for a distant coordinator's compare-and-swap.
-# A longer interval between two transactions is an outage, in which no client could resume, or a
-# jump of the monotonic clock. The excess does not age the sessions.
-MAX_LOG_TIME_STEP_S = 1.0
-# After a slower commit, the next request is sent first, and the listener works while etcd does.
+# After a slower commit, the next request is sent first, and the listener works meanwhile.
 OVERLAP_THRESHOLD_S = 0.02
 REQUEST_SEND_TIME_S = 0.002
 # After a load, a session cannot expire for this long, so that the listener can register it first.
@@ -64,8 +59,11 @@ def get_commit_interval(token_count: int) -> float:
 
 
 class LogListener(Protocol):
-    def handle_commit(self, entry_count: int) -> None:
-        """`entry_count` is the total of this term. Also called after each heartbeat."""
+    def handle_commit(self, entry_count: int, deferred_tags: Set[int]) -> None:
+        """The term's first `entry_count` entries are committed, except some of `deferred_tags`.
+
+        Also called after each heartbeat.
+        """
 
     def handle_expiry(self, tags: Sequence[int]) -> None: ...
 
@@ -76,26 +74,21 @@ class LogListener(Protocol):
 class TokenLog:
     def __init__(
         self,
-        client: EtcdClient,
-        leadership: Leadership,
+        store: LogStore,
+        election: Election,
         listener: LogListener,
         retention_s: float,
         prefetched: PrefetchCache | None = None,
     ) -> None:
         self.counters = {"log_commits": 0, "log_commit_us": 0}
-        self._client = client
+        leadership, self._store_writer = election
+        self._store = store
         self._keys = leadership.keys
         self._listener = listener
-        self._retention_s = retention_s
-        self._heartbeat_interval_s = (
-            COLLECTOR_HEARTBEAT_INTERVAL_S
-            if leadership.record.is_collector
-            else HEARTBEAT_INTERVAL_S
-        )
         self._batch_start_time = time.monotonic()
         self._catalog = Catalog(retention_s)
         self._writer = LogWriter(self._keys, leadership.record, self._catalog)
-        self._revision = leadership.revision  # Of the last commit. It matches the writer's tail.
+        self._revision = election.writer.revision  # It matches the tail of `_writer`.
         self._prefetched = prefetched or PrefetchCache()
         self._chunk_cache: dict[bytes, bytes] | None = self._prefetched.chunks
         self._committed_entry_count = 0
@@ -124,7 +117,7 @@ class TokenLog:
             self._has_work.set()
 
     async def run(self) -> NoReturn:
-        """Commit, through any outage of etcd, until `LeadershipLostError` is raised."""
+        """Commit, through any outage, until `LeadershipLostError`. Any exit ends the term."""
         try:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self._recover_state())
@@ -134,6 +127,8 @@ class TokenLog:
                     await self._commit_batch()
         except ExceptionGroup as errors:
             raise get_first_error(errors) from None
+        finally:
+            self._store_writer.resign_leadership()
 
     async def load_prefetched_sessions(
         self, session_ids: Sequence[str]
@@ -174,17 +169,12 @@ class TokenLog:
     async def _commit_batch(self) -> None:
         """Commit one transaction, then wait until the next one is due.
 
-        This never waits for a read, which fails until the next commit if etcd has compacted its
-        revision.
+        This never waits for a read, which fails until the next commit if its revision has expired.
         """
         start_time = time.monotonic()
         elapsed_s, self._batch_start_time = start_time - self._batch_start_time, start_time
-        batch = self._writer.create_batch()
-        batch.leader.log_time += min(max(elapsed_s, 0.0), MAX_LOG_TIME_STEP_S)
-        batch.leader.retention_s = self._retention_s
         self._has_work.clear()
-        if self._is_recovered.is_set():
-            self._writer.fill_batch(batch, batch.leader.log_time, self._is_loaded)
+        batch = self._writer.build_batch(elapsed_s, self._is_loaded)
         if batch.needs_lookup:
             self._needs_lookup.set()
         self._expiring_tags = batch.expired_tags
@@ -193,11 +183,14 @@ class TokenLog:
             # The loop's clock, which timers start from, is stale until the next iteration.
             await asyncio.sleep(0)
             asyncio.get_running_loop().call_later(REQUEST_SEND_TIME_S, self._report_commit)
-        revision = await batch.commit(self._client)
+        if batch.operations:
+            await self._store_writer.commit_transaction(batch.operations)
+            self.counters["log_commits"] += 1
+            self.counters["log_commit_us"] += round((time.monotonic() - start_time) * 1e6)
+        else:
+            await self._store_writer.confirm_term()
         self._report_commit()
-        self._revision, self._unreported_batch = revision, batch
-        self.counters["log_commits"] += 1
-        self.counters["log_commit_us"] += round((time.monotonic() - start_time) * 1e6)
+        self._revision, self._unreported_batch = self._store_writer.revision, batch
         self._writer.complete_batch(batch)
         if self._writer.queue and time.monotonic() - start_time > OVERLAP_THRESHOLD_S:
             return
@@ -208,7 +201,7 @@ class TokenLog:
             await asyncio.sleep(start_time + interval_s - time.monotonic())
         if not (batch.has_backlog or batch.has_maintenance):
             with contextlib.suppress(TimeoutError):
-                heartbeat_time = start_time + self._heartbeat_interval_s
+                heartbeat_time = start_time + HEARTBEAT_INTERVAL_S
                 async with asyncio.timeout(heartbeat_time - time.monotonic()):
                     await self._has_work.wait()
 
@@ -216,7 +209,7 @@ class TokenLog:
         batch, self._unreported_batch = self._unreported_batch, None
         if batch:
             self._committed_entry_count += batch.entry_count
-            self._listener.handle_commit(self._committed_entry_count)
+            self._listener.handle_commit(self._committed_entry_count, batch.deferred_tags)
             if batch.expired_tags:
                 self._listener.handle_expiry(batch.expired_tags)
 
@@ -226,6 +219,7 @@ class TokenLog:
         self._replayed_tags = {
             index.id_digest: tag for tag, index in self._catalog.sessions.items()
         }
+        self._writer.is_recovered = True
         self._is_recovered.set()
         self._has_work.set()
 
@@ -248,7 +242,7 @@ class TokenLog:
 
     async def _replay_batch_records(self) -> None:
         async def read_records(keys: Sequence[bytes]) -> None:
-            results = await self._create_reader().read_ranges(map(select_key, keys))
+            results = await self._create_reader().read_ranges(map(KeyRange.from_key, keys))
             for item in itertools.chain(*results):
                 records[item.key] = decode_record(item.key, item.value, BatchRecord)
 
@@ -282,11 +276,7 @@ class TokenLog:
         while True:
             await self._needs_lookup.wait()
             self._needs_lookup.clear()
-            tags: set[int] = set()
-            for entry in itertools.islice(self._writer.queue, MAX_ENTRY_COUNT):
-                if not isinstance(entry, EpochAdvanced):
-                    tags.update(entry.tags if isinstance(entry, TokensAppended) else [entry.tag])
-            await self._look_up_tags(tags)
+            await self._look_up_tags(self._writer.list_next_tags())
             self._has_work.set()
 
     async def _look_up_tags(self, tags: set[int]) -> None:
@@ -335,7 +325,7 @@ class TokenLog:
 
         async def read_with_retries(group: Sequence[ItemT]) -> ResultT:
             async with self._read_semaphore:
-                return await self._client.retry_operation(lambda: read_group(group))
+                return await retry_operation(lambda: read_group(group))
 
         results: list[ResultT] = []
         # Queueing a few groups at a time lets a later, small load overtake a large one.
@@ -345,24 +335,26 @@ class TokenLog:
 
     async def _scan_prefix(
         self, prefix: bytes, page_size: int, keys_only: bool = False
-    ) -> AsyncIterator[KeyValue]:
+    ) -> AsyncIterator[Item]:
         """Each page is read at the latest committed revision."""
-        selection = select_prefix(prefix) | {"limit": page_size, "keys_only": keys_only}
+
+        def read_page() -> Awaitable[list[list[Item]]]:
+            return self._create_reader().read_ranges([key_range])
+
+        key_range = KeyRange.from_prefix(prefix, page_size, keys_only)
         while True:
-            (page,) = await self._client.retry_operation(
-                lambda: self._create_reader().read_ranges([selection])
-            )
+            (page,) = await retry_operation(read_page)
             for group in split_sequence(page, READ_GROUP_SIZE):
                 for item in group:
                     yield item
                 await asyncio.sleep(0)
             if len(page) < page_size:
                 return
-            selection["key"] = page[-1].key + b"\0"
+            key_range = msgspec.structs.replace(key_range, start=page[-1].key + b"\0")
 
     def _create_reader(self) -> SnapshotReader:
         chunks = {} if self._chunk_cache is None else self._chunk_cache
-        return SnapshotReader(self._client, self._keys, self._revision, chunks)
+        return SnapshotReader(self._store, self._keys, self._revision, chunks)
 
     def _is_loaded(self, tag: int) -> bool:
         return tag in self._load_counts or self._listener.is_session_loaded(tag)

@@ -7,14 +7,17 @@ that returns. See journal/log-retention.md.
 
 import asyncio
 import logging
-from collections.abc import Sequence
+import secrets
+from collections.abc import Sequence, Set
 from typing import NoReturn
 
-from splitserve.tokenlog.election import ObservedLeader, read_range, replace_leader, watch_leader
-from splitserve.tokenlog.etcd import EtcdClient
-from splitserve.tokenlog.etcd_messages import Request, get_prefix_end, select_prefix
-from splitserve.tokenlog.keys import CLUSTER_NAME_PATTERN, REGISTRY_PREFIX, ROOT_PREFIX, KeySpace
-from splitserve.tokenlog.log import LeadershipLostError, TokenLog
+from splitserve.tokenlog.election import replace_leader
+from splitserve.tokenlog.keys import KeySpace
+from splitserve.tokenlog.leadership import Candidate
+from splitserve.tokenlog.log import TokenLog
+from splitserve.tokenlog.reader import read_current_range, read_leader_record
+from splitserve.tokenlog.store import KeyRange, LeadershipLostError, LogStore
+from splitserve.tokenlog.waiting import retry_operation, wait_for_first
 
 logger = logging.getLogger(__name__)
 
@@ -27,7 +30,7 @@ MIN_ASSUMED_RETENTION_S = 24 * 3600.0
 
 
 class _NullListener:
-    def handle_commit(self, entry_count: int) -> None:
+    def handle_commit(self, entry_count: int, deferred_tags: Set[int]) -> None:
         pass
 
     def handle_expiry(self, tags: Sequence[int]) -> None:
@@ -38,79 +41,70 @@ class _NullListener:
 
 
 class OrphanCollector:
-    def __init__(
-        self, client: EtcdClient, cluster_name: str, node_name: str, retention_s: float
-    ) -> None:
+    def __init__(self, store: LogStore, node_name: str, retention_s: float) -> None:
         """The arguments describe the collector's own coordinator."""
-        self._client = client
-        self._cluster_name = cluster_name
-        self._node_name = f"{node_name} of cluster {cluster_name}"
+        self._store = store
+        self._node_name = f"{node_name} of cluster {store.cluster_name}"
         self._assumed_retention_s = max(retention_s, MIN_ASSUMED_RETENTION_S)
 
     async def run(self) -> NoReturn:
-        watched_names = {self._cluster_name}
-        names = await self._scan_cluster_names()
+        watched_names = {self._store.cluster_name}
         async with asyncio.TaskGroup() as tasks:
             while True:
-                for name in filter(CLUSTER_NAME_PATTERN.fullmatch, names - watched_names):
+                names = await retry_operation(self._store.list_cluster_names)
+                for name in names - watched_names:
                     tasks.create_task(self._watch_cluster(name))
                 watched_names |= names
                 await asyncio.sleep(POLL_INTERVAL_S)
-                keys = await self._list_keys(select_prefix(REGISTRY_PREFIX))
-                names = {key.removeprefix(REGISTRY_PREFIX).decode(errors="replace") for key in keys}
-
-    async def _scan_cluster_names(self) -> set[str]:
-        """Find the clusters of format version 1 too, which are not in the registry."""
-        names, selection = set(), select_prefix(ROOT_PREFIX) | {"limit": 1}
-        while keys := await self._list_keys(selection):
-            name, separator, _ = keys[0].removeprefix(ROOT_PREFIX).partition(b"/")
-            names.add(name.decode(errors="replace"))
-            root = ROOT_PREFIX + name + separator
-            selection["key"] = get_prefix_end(root) if separator else root + b"\0"
-        return names
 
     async def _watch_cluster(self, name: str) -> NoReturn:
-        keys = KeySpace(name)
-        while True:
-            try:
-                leader = await watch_leader(self._client, keys, self._is_orphaned, POLL_INTERVAL_S)
-                if leader and await self._has_session_data(keys):
-                    logger.info("cluster %s has no coordinator; expiring its sessions", name)
-                    await self._expire_sessions(keys, leader)
-                    logger.info("all sessions of cluster %s have expired", name)
-            except* LeadershipLostError:
-                logger.info("another coordinator has taken over the log of cluster %s", name)
-            except* Exception:  # Another cluster's records must not stop this coordinator.
-                logger.exception("cannot expire the sessions of cluster %s", name)
-                await asyncio.sleep(ERROR_RETRY_DELAY_S)
-            await asyncio.sleep(POLL_INTERVAL_S)
+        async with self._store.open_cluster_log(name) as store:
+            while True:
+                try:
+                    await self._collect_when_orphaned(store)
+                except* LeadershipLostError:
+                    logger.info("another coordinator has taken over the log of cluster %s", name)
+                except* Exception:  # Another cluster's records must not stop this coordinator.
+                    logger.exception("cannot expire the sessions of cluster %s", name)
+                    await asyncio.sleep(ERROR_RETRY_DELAY_S)
+                await asyncio.sleep(POLL_INTERVAL_S)
 
-    def _is_orphaned(self, leader: ObservedLeader) -> bool:
-        if leader.record.retention_s is None:
-            return leader.unchanged_s >= self._assumed_retention_s
-        return leader.unchanged_s >= ORPHAN_TIMEOUT_S
+    async def _collect_when_orphaned(self, store: LogStore) -> None:
+        leader = await read_leader_record(store)
+        if leader is None:
+            return
+        timeout_s = self._assumed_retention_s if leader.retention_s is None else ORPHAN_TIMEOUT_S
+        vacant_term = await wait_for_first(
+            store.wait_for_vacancy(timeout_s), _wait_for_new_retention(store, leader.retention_s)
+        )
+        if vacant_term is None or not await _has_session_data(store):
+            return
+        logger.info("cluster %s has no coordinator; expiring its sessions", store.cluster_name)
+        candidate = Candidate(
+            self._node_name, secrets.randbits(63), is_collector=True, vacancy_s=timeout_s
+        )
+        election = await replace_leader(store, candidate, vacant_term)
+        retention_s = election.leadership.record.retention_s or self._assumed_retention_s
+        log = TokenLog(store, election, _NullListener(), retention_s)
+        await wait_for_first(log.run(), _wait_until_empty(store))
+        logger.info("all sessions of cluster %s have expired", store.cluster_name)
 
-    async def _expire_sessions(self, keys: KeySpace, leader: ObservedLeader) -> None:
-        client, retention_s = self._client, leader.record.retention_s
-        if retention_s is None:
-            retention_s = self._assumed_retention_s
-        leadership = await replace_leader(client, keys, leader, self._node_name, is_collector=True)
-        async with asyncio.TaskGroup() as tasks:
-            task = tasks.create_task(
-                TokenLog(client, leadership, _NullListener(), retention_s).run()
-            )
-            while await self._has_session_data(keys):
-                await asyncio.sleep(ORPHAN_TIMEOUT_S)
-            task.cancel()
 
-    async def _has_session_data(self, keys: KeySpace) -> bool:
-        # A large log has a key in its first bucket, which saves the visit of all its keys.
-        prefixes = keys.get_index_prefix(0), keys.index_prefix, keys.chunk_prefix, keys.batch_prefix
-        for prefix in prefixes:
-            if await self._list_keys(select_prefix(prefix) | {"limit": 1}):
-                return True
-        return False
+async def _wait_for_new_retention(store: LogStore, retention_s: float | None) -> None:
+    while (leader := await read_leader_record(store)) and leader.retention_s == retention_s:
+        await asyncio.sleep(POLL_INTERVAL_S)
 
-    async def _list_keys(self, selection: Request) -> list[bytes]:
-        response = await read_range(self._client, selection | {"keys_only": True})
-        return [item.key for item in response.kvs]
+
+async def _wait_until_empty(store: LogStore) -> None:
+    while await _has_session_data(store):
+        await asyncio.sleep(ORPHAN_TIMEOUT_S)
+
+
+async def _has_session_data(store: LogStore) -> bool:
+    keys = KeySpace(store.cluster_name)
+    # A large log has a key in its first bucket, which saves etcd the visit of all its keys.
+    prefixes = keys.get_index_prefix(0), keys.index_prefix, keys.chunk_prefix, keys.batch_prefix
+    for prefix in prefixes:
+        if await read_current_range(store, KeyRange.from_prefix(prefix, limit=1, keys_only=True)):
+            return True
+    return False

@@ -1,6 +1,6 @@
 """Keeps the running sessions and the batch records in a standby's memory.
 
-It holds only what cannot change once it is committed. A new leader still learns from etcd which
+It holds only what cannot change once it is committed. A new leader still reads which
 batch records exist, and from those which sessions do, so a lagging standby costs only reads.
 """
 
@@ -11,8 +11,6 @@ from dataclasses import dataclass, field
 from typing import NoReturn
 
 from splitserve.tokenlog.entries import StoredSession
-from splitserve.tokenlog.etcd import EtcdClient, EtcdError
-from splitserve.tokenlog.etcd_messages import RangeResponse, select_key, select_prefix
 from splitserve.tokenlog.keys import KeySpace
 from splitserve.tokenlog.reader import SnapshotReader, assemble_session, split_sequence
 from splitserve.tokenlog.records import (
@@ -24,6 +22,7 @@ from splitserve.tokenlog.records import (
     Segment,
     decode_record,
 )
+from splitserve.tokenlog.store import KeyRange, LogStore, StoreError
 from splitserve.tokenlog.tail import LogTail
 
 PREFETCH_INTERVAL_S = 0.4  # Below the election timeout, so one fetch follows the last commit.
@@ -103,17 +102,17 @@ class PrefetchCache:
 
 
 class SessionPrefetcher:
-    def __init__(self, client: EtcdClient, cluster_name: str) -> None:
+    def __init__(self, store: LogStore) -> None:
         self.cache = PrefetchCache()
         # A fetch can see this standby's own election before the election returns.
         self._previous_cache: PrefetchCache | None = None
-        self._client = client
-        self._keys = KeySpace(cluster_name)
+        self._store = store
+        self._keys = KeySpace(store.cluster_name)
 
     async def run(self) -> NoReturn:
         while True:
             # A leader reads whatever is missing, and reports these errors.
-            with contextlib.suppress(EtcdError, DamagedRecordError):
+            with contextlib.suppress(StoreError, DamagedRecordError):
                 await self.fetch_sessions()
             for cache in filter(None, (self.cache, self._previous_cache)):
                 cache.evict_items(time.monotonic() - IDLE_TIMEOUT_S)
@@ -126,17 +125,16 @@ class SessionPrefetcher:
         return next((item for item in caches if item.leader_nonce == leader_nonce), PrefetchCache())
 
     async def fetch_sessions(self) -> None:
-        keys = self._keys
-        response = await self._client.send_request(
-            "kv/range", select_key(keys.leader), RangeResponse
-        )
-        if not response.kvs:
+        store, keys = self._store, self._keys
+        revision = await store.get_revision()
+        (items,) = await store.read_ranges([KeyRange.from_key(keys.leader)], revision)
+        if not items:
             return
-        leader = decode_record(keys.leader, response.kvs[0].value, LeaderRecord)
+        leader = decode_record(keys.leader, items[0].value, LeaderRecord)
         if leader.nonce != self.cache.leader_nonce:
             self._previous_cache = self.cache
             self.cache = PrefetchCache(leader.nonce, chunks=dict(self.cache.chunks))
-        reader = SnapshotReader(self._client, keys, response.header.revision, self.cache.chunks)
+        reader = SnapshotReader(store, keys, revision, self.cache.chunks)
         await self._fetch_batch_records(reader)
         self.cache.next_sequence = leader.sequence + 1
         sessions = self.cache.sessions.items()
@@ -147,7 +145,8 @@ class SessionPrefetcher:
     async def _fetch_batch_records(self, reader: SnapshotReader) -> None:
         cache, keys = self.cache, self._keys
         first_key = keys.get_batch_key(cache.next_sequence)
-        (items,) = await reader.read_ranges([select_prefix(keys.batch_prefix) | {"key": first_key}])
+        end_key = KeyRange.from_prefix(keys.batch_prefix).end
+        (items,) = await reader.read_ranges([KeyRange(first_key, end_key)])
         tail, now = LogTail(), time.monotonic()
         for item in items:
             record = decode_record(item.key, item.value, BatchRecord)

@@ -1,8 +1,4 @@
-"""Reads the log as of one committed revision.
-
-Any member that has applied the revision can answer, and none can answer with stale data. Two must
-agree, because a checksum cannot reveal that a damaged member omits a key or returns an old value.
-"""
+"""Reads sessions from the store as of one committed revision."""
 
 import contextlib
 import itertools
@@ -14,29 +10,22 @@ import msgspec
 
 from splitserve.tokenlog.chunks import unpack_chunk
 from splitserve.tokenlog.entries import StoredSession
-from splitserve.tokenlog.etcd import EtcdClient, ResponseTooLargeError
-from splitserve.tokenlog.etcd_messages import (
-    MAX_OPERATION_COUNT,
-    KeyValue,
-    Request,
-    TransactionResponse,
-    select_key,
-    select_prefix,
-)
 from splitserve.tokenlog.keys import KeySpace, hash_session_id, parse_key_suffix
 from splitserve.tokenlog.records import (
     ChunkRecord,
     DamagedRecordError,
     HeaderRecord,
     IndexRecord,
+    LeaderRecord,
+    RecordT,
     Segment,
+    StateRecord,
     decode_record,
-    verify_record,
 )
+from splitserve.tokenlog.store import Item, KeyRange, LogStore
+from splitserve.tokenlog.waiting import retry_operation
 
 logger = logging.getLogger(__name__)
-
-READ_HEDGE_DELAY_S = 0.3
 
 ItemT = TypeVar("ItemT")
 
@@ -54,48 +43,60 @@ def skip_damaged_session() -> Iterator[None]:
         logger.error("%s; sessions that need it are reported as not found", error)
 
 
-async def read_current_key(
-    client: EtcdClient, key: bytes, min_revision: int = 0
-) -> KeyValue | None:
-    """Retry until two members that have applied `min_revision` agree on the value of `key`."""
+async def read_current_range(store: LogStore, key_range: KeyRange) -> list[Item]:
+    """Read at a recent revision, through any outage."""
 
-    def is_confirmed(response: TransactionResponse, other: TransactionResponse) -> bool:
-        # A member that was paused can answer even a linearizable read from an older revision.
-        return response.header.revision >= min_revision and _is_confirmed(response, other)
+    async def read_ranges() -> list[list[Item]]:
+        return await store.read_ranges([key_range], await store.get_revision())
 
-    request = {"success": [{"request_range": select_key(key)}]}
-    response = await client.retry_operation(
-        lambda: client.send_confirmed_read("kv/txn", request, TransactionResponse, is_confirmed)
-    )
-    return next(iter(response.get_ranges()[0]), None)
+    (items,) = await retry_operation(read_ranges)
+    return items
+
+
+async def read_leader_record(store: LogStore) -> LeaderRecord | None:
+    return await _read_current_record(store, KeySpace(store.cluster_name).leader, LeaderRecord)
+
+
+async def read_cluster_state(store: LogStore) -> bytes | None:
+    record = await _read_current_record(store, KeySpace(store.cluster_name).state, StateRecord)
+    return record.cluster_state if record else None
+
+
+async def _read_current_record(
+    store: LogStore, key: bytes, record_type: type[RecordT]
+) -> RecordT | None:
+    items = await read_current_range(store, KeyRange.from_key(key))
+    return decode_record(key, items[0].value, record_type) if items else None
 
 
 class SnapshotReader:
     def __init__(
-        self, client: EtcdClient, keys: KeySpace, revision: int, chunks: dict[bytes, bytes]
+        self, store: LogStore, keys: KeySpace, revision: int, chunks: dict[bytes, bytes]
     ) -> None:
         """`chunks` caches the content of prompt chunks by key. The reader adds to it."""
         self._chunks = chunks
-        self._client = client
+        self._store = store
         self._keys = keys
         self._revision = revision
 
-    async def read_ranges(self, selections: Iterable[Request]) -> list[list[KeyValue]]:
-        results = []
-        for group in split_sequence(list(selections), MAX_OPERATION_COUNT):
-            results += await self._read_group(group)
-        return results
+    async def read_ranges(
+        self, ranges: Iterable[KeyRange], confirm: bool = True
+    ) -> list[list[Item]]:
+        ranges = list(ranges)
+        return await self._store.read_ranges(ranges, self._revision, confirm) if ranges else []
 
     async def find_tags(self, session_ids: Sequence[str]) -> list[int]:
         results = await self.read_ranges(
-            select_prefix(self._keys.get_id_prefix(hash_session_id(session_id)))
+            KeyRange.from_prefix(self._keys.get_id_prefix(hash_session_id(session_id)))
             for session_id in session_ids
         )
-        newest = (max(items, key=lambda item: item.mod_revision) for items in results if items)
+        newest = (max(items, key=lambda item: item.revision) for items in results if items)
         return [int.from_bytes(parse_key_suffix(item.key)) for item in newest]
 
     async def read_indexes(self, tags: Sequence[int]) -> dict[int, IndexRecord]:
-        results = await self.read_ranges(select_key(self._keys.get_index_key(tag)) for tag in tags)
+        results = await self.read_ranges(
+            KeyRange.from_key(self._keys.get_index_key(tag)) for tag in tags
+        )
         indexes = {}
         for item in itertools.chain(*results):
             with skip_damaged_session():
@@ -108,7 +109,9 @@ class SnapshotReader:
     ) -> dict[int, tuple[HeaderRecord, Segment]]:
         """Return the header and the checkpointed output of each intact session."""
         keys, records = self._keys, {}
-        results = await self.read_ranges(select_prefix(keys.get_session_prefix(t)) for t in tags)
+        results = await self.read_ranges(
+            KeyRange.from_prefix(keys.get_session_prefix(t)) for t in tags
+        )
         for tag, items in zip(tags, results, strict=True):
             with skip_damaged_session():
                 key, output = keys.get_header_key(tag), Segment(tag)
@@ -144,53 +147,22 @@ class SnapshotReader:
     async def read_chunks(self, keys: set[bytes]) -> None:
         """Add each intact chunk to the cache."""
         missing_keys = [key for key in keys if key not in self._chunks]
-        for group in split_sequence(missing_keys, MAX_OPERATION_COUNT):
-            # Chunks are most of the bytes, and immutable, so one member's intact copy suffices.
-            results = await self._read_group(list(map(select_key, group)), confirm=False)
-            damaged_keys = []
-            for key, items in zip(group, results, strict=True):
-                try:
-                    self._cache_chunk(key, items)
-                except DamagedRecordError:
-                    damaged_keys.append(key)
-            results = await self.read_ranges(map(select_key, damaged_keys))
-            for key, items in zip(damaged_keys, results, strict=True):
-                with skip_damaged_session():
-                    self._cache_chunk(key, items)
+        # Chunks are most of the bytes, and immutable, so one member's intact copy suffices.
+        results = await self.read_ranges(map(KeyRange.from_key, missing_keys), confirm=False)
+        damaged_keys = []
+        for key, items in zip(missing_keys, results, strict=True):
+            try:
+                self._cache_chunk(key, items)
+            except DamagedRecordError:
+                damaged_keys.append(key)
+        results = await self.read_ranges(map(KeyRange.from_key, damaged_keys))
+        for key, items in zip(damaged_keys, results, strict=True):
+            with skip_damaged_session():
+                self._cache_chunk(key, items)
 
-    def _cache_chunk(self, key: bytes, items: list[KeyValue]) -> None:
+    def _cache_chunk(self, key: bytes, items: list[Item]) -> None:
         record = decode_record(key, _get_first_value(key, items), ChunkRecord)
         self._chunks[key] = unpack_chunk(record)
-
-    async def _send_read(self, selections: Sequence[Request], confirm: bool) -> TransactionResponse:
-        # A linearizable read makes a follower wait for the revision, instead of refusing it.
-        options = {"revision": self._revision, "serializable": not confirm}
-        request = {"success": [{"request_range": item | options} for item in selections]}
-        if confirm:
-            return await self._client.send_confirmed_read(
-                "kv/txn", request, TransactionResponse, _is_confirmed, READ_HEDGE_DELAY_S
-            )
-        return await self._client.send_request(
-            "kv/txn", request, TransactionResponse, hedge_delay_s=READ_HEDGE_DELAY_S
-        )
-
-    async def _read_group(
-        self, selections: Sequence[Request], confirm: bool = True
-    ) -> list[list[KeyValue]]:
-        """Use one request, and bisect it if its response is too large."""
-        try:
-            response = await self._send_read(selections, confirm)
-        except ResponseTooLargeError:
-            if middle := len(selections) // 2:
-                first_half = await self._read_group(selections[:middle], confirm)
-                return first_half + await self._read_group(selections[middle:], confirm)
-            (selection,) = selections
-            if "range_end" not in selection or selection.get("keys_only"):
-                raise
-            (items,) = await self._read_group([selection | {"keys_only": True}])
-            results = await self.read_ranges(select_key(item.key) for item in items)
-            return [list(itertools.chain(*results))]
-        return response.get_ranges()
 
 
 def assemble_session(header: HeaderRecord, prompt: bytes, output: Segment) -> StoredSession:
@@ -213,27 +185,7 @@ def assemble_session(header: HeaderRecord, prompt: bytes, output: Segment) -> St
     )
 
 
-def _is_confirmed(response: TransactionResponse, other: TransactionResponse) -> bool:
-    """At most one member is damaged, so proof of damage in `other` also confirms `response`."""
-    return response.get_ranges() == other.get_ranges() or (
-        _has_damaged_record(other) and not _has_damaged_record(response)
-    )
-
-
-def _has_damaged_record(response: TransactionResponse) -> bool:
-    items = itertools.chain(*response.get_ranges())
-    return not all(is_intact(item) for item in items if item.value)  # Empty with `keys_only`.
-
-
-def is_intact(item: KeyValue) -> bool:
-    try:
-        verify_record(item.key, item.value)
-    except DamagedRecordError:
-        return False
-    return True
-
-
-def _get_first_value(expected_key: bytes, items: list[KeyValue]) -> bytes:
+def _get_first_value(expected_key: bytes, items: list[Item]) -> bytes:
     if not items or items[0].key != expected_key:
         raise DamagedRecordError(f"token log record {expected_key.decode()} is missing")
     return items[0].value

@@ -1,4 +1,4 @@
-"""The values stored in etcd: a format version, a checksum and a MessagePack body."""
+"""The stored values: a format version, a checksum and a MessagePack body."""
 
 import struct
 from typing import TypeVar
@@ -24,7 +24,7 @@ class Record(msgspec.Struct, array_like=True, gc=False):
 
 
 class LeaderRecord(Record):
-    """Every transaction compares and replaces this record, which never has the same value twice."""
+    """Every transaction replaces this record."""
 
     cluster_id: str
     node_name: str

@@ -4,7 +4,7 @@ A store holds one log per cluster name. A log is an ordered map of byte strings 
 writer. Each transaction is atomic, and has a higher revision than the one before it.
 """
 
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import Sequence
 from contextlib import AbstractAsyncContextManager
 from typing import Literal, Protocol
 
@@ -56,11 +56,6 @@ class Item(msgspec.Struct, array_like=True, frozen=True, gc=False):
     revision: int  # Of the transaction that last wrote `key`.
 
 
-class Transaction(msgspec.Struct, frozen=True):
-    revision: int
-    operations: Sequence[Operation]
-
-
 MemberState = Literal["healthy", "unreachable", "recovering", "lagging", "damaged", "disk_error"]
 
 
@@ -69,6 +64,7 @@ class MemberHealth(msgspec.Struct, frozen=True):
     address: str
     state: MemberState
     detail: str = ""  # The cause and the remedy, unless `state` is "healthy".
+    is_leader: bool = False  # etcd's leader, or the journal node that reads go to.
 
 
 class StoreWriter(Protocol):
@@ -81,12 +77,16 @@ class StoreWriter(Protocol):
     async def commit_transaction(self, operations: Sequence[Operation]) -> int:
         """Apply `operations` in order, and return their revision once they are durable.
 
+        etcd limits them to 127 and 1.5 MiB, and a key that is put must occur only once.
         Retries through any outage until `LeadershipLostError`. Only one call may be in progress,
         and its cancellation ends the term.
         """
 
-    async def wait_until_deposed(self) -> None:
-        """Return once the term is known to have ended."""
+    async def confirm_term(self) -> None:
+        """Return once a quorum has confirmed the term, or raise `LeadershipLostError`.
+
+        `revision` may advance. No commit may be in progress.
+        """
 
     def resign_leadership(self) -> None:
         """End the term, so that standbys need not wait for a timeout. Idempotent."""
@@ -95,30 +95,29 @@ class StoreWriter(Protocol):
 class LogStore(Protocol):
     """A client of one cluster's log. The leader timeout is a parameter of the implementation."""
 
-    async def wait_for_vacancy(self, min_duration_s: float = 0.0) -> None:
-        """Return once the log has had no live leader for `min_duration_s`."""
+    @property
+    def cluster_name(self) -> str: ...
 
-    async def start_term(self, node_name: str) -> StoreWriter:
-        """Depose any leader, live or not. Waits for a quorum.
+    async def wait_for_vacancy(self, min_duration_s: float = 0.0) -> int:
+        """Return the last term, once it has had no live leader for `min_duration_s`."""
 
-        Raises `LeadershipLostError` if a concurrent candidate wins. The previous leader's last
+    async def start_term(self, node_name: str, vacant_term: int | None = None) -> StoreWriter:
+        """Succeed `vacant_term`, or without it any leader, live or not. Waits for a quorum.
+
+        Raises `LeadershipLostError` if another candidate wins. The previous leader's last
         unacknowledged transaction is decided, at the latest, by the new writer's first commit.
         """
 
     async def get_revision(self) -> int:
         """Return a recently committed revision, or raise `StoreError`."""
 
-    async def read_ranges(self, ranges: Sequence[KeyRange], revision: int) -> list[list[Item]]:
+    async def read_ranges(
+        self, ranges: Sequence[KeyRange], revision: int, confirm: bool = True
+    ) -> list[list[Item]]:
         """Return the items of each range in key order, as of the committed `revision`.
 
-        Any number and size of ranges is allowed. One damaged member cannot change the result.
-        Raises `StoreError`.
-        """
-
-    def follow_transactions(self, after_revision: int) -> AsyncIterator[Transaction]:
-        """Yield every later committed transaction in order, across terms.
-
-        Raises `StoreError` if the next one is no longer available.
+        Any number and size of ranges is allowed. One damaged member cannot change the result,
+        unless `confirm` is off because the caller verifies the items. Raises `StoreError`.
         """
 
     def get_usage(self) -> StoreUsage | None:

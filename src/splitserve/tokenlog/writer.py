@@ -2,11 +2,14 @@
 
 One transaction is in flight at a time, and it either commits or ends the term. Maintenance has a
 fixed share of each transaction, so it neither races with entries nor adds a round trip.
+
+Openings and deletions take many operations, so a burst of them spans transactions. They wait in a
+second queue, with the later entries of their own sessions, and all other entries overtake them.
 """
 
 from collections import deque
 from collections.abc import Callable, Sequence
-from itertools import filterfalse
+from itertools import filterfalse, islice
 
 import msgspec
 
@@ -20,7 +23,6 @@ from splitserve.tokenlog.entries import (
     SessionOpened,
     TokensAppended,
 )
-from splitserve.tokenlog.etcd_messages import select_key, select_prefix
 from splitserve.tokenlog.keys import KeySpace
 from splitserve.tokenlog.records import (
     BatchRecord,
@@ -31,16 +33,25 @@ from splitserve.tokenlog.records import (
     StateRecord,
     encode_record,
 )
+from splitserve.tokenlog.store import DeleteRange, KeyRange, Operation, Put
 from splitserve.tokenlog.tail import LogTail, pack_logprobs, pack_tokens
-from splitserve.tokenlog.transaction import FencedTransaction
 
 CHECKPOINT_INTERVAL_S = 5.0
+# A longer interval between two batches is an outage, in which no client could resume, or a jump of
+# the monotonic clock. The excess does not age the sessions.
+MAX_LOG_TIME_STEP_S = 1.0
+# An idle log stores its log time this rarely. A takeover loses the rest, which postpones expiry.
+MAX_UNSTORED_LOG_TIME_S = 30.0
+MAX_UNSTORED_RETENTION_FRACTION = 0.02
 
 # Limits per transaction. Together they stay below etcd's defaults of 128 operations and 1.5 MiB.
 MAX_ENTRY_COUNT = 2000
 MAX_TOKEN_COUNT = 8000
 MAX_ENTRY_OPERATION_COUNT = 40
 MAX_ENTRY_BYTE_COUNT = 256 * 1024
+# Only the second queue may use these, so that tokens cannot starve it.
+RESERVED_TOKEN_COUNT = 1000
+RESERVED_BYTE_COUNT = 64 * 1024
 MAX_RECORD_SIZE = 1024 * 1024
 MAX_LOGPROB_SEGMENT_LENGTH = 512  # Tokens, of up to 164 bytes each.
 MAX_CHECKPOINT_COUNT = 16  # Two operations each.
@@ -53,12 +64,16 @@ EXTRA_ENTRY_OPERATION_COUNT = 22
 EXTRA_CHECKPOINT_COUNT = 10
 
 
-class Batch(FencedTransaction):
-    """A transaction, with what the writer must record once it has committed."""
+class Batch:
+    """A transaction, with what the writer must record once it has committed.
 
-    def __init__(self, keys: KeySpace, previous: LeaderRecord, is_cleanup_idle: bool) -> None:
-        leader = msgspec.structs.replace(previous, sequence=previous.sequence + 1)
-        super().__init__(keys.leader, encode_record(keys.leader, previous), leader)
+    Without operations, it needs only a confirmation of the term.
+    """
+
+    def __init__(self, leader: LeaderRecord, is_cleanup_idle: bool) -> None:
+        self.leader = leader
+        self.operations: list[Operation] = []
+        self.byte_count = 0
         self.max_entry_operation_count = MAX_ENTRY_OPERATION_COUNT
         self.max_checkpoint_count = MAX_CHECKPOINT_COUNT
         self.max_cleanup_operation_count = MAX_CLEANUP_OPERATION_COUNT
@@ -68,7 +83,8 @@ class Batch(FencedTransaction):
             self.max_cleanup_operation_count -= (
                 EXTRA_ENTRY_OPERATION_COUNT + 2 * EXTRA_CHECKPOINT_COUNT
             )
-        self.entry_count = 0
+        self.entry_count = 0  # Includes the entries that moved to the second queue.
+        self.deferred_tags = frozenset[int]()  # The sessions that remain in that queue.
         self.tokens = TokensAppended([], [], [])
         self.record: BatchRecord | None = None
         self.needs_lookup = False  # The next entry has a tag that the catalog does not know yet.
@@ -80,18 +96,35 @@ class Batch(FencedTransaction):
         self.expired_tags: list[int] = []
         self.checkpointed_tags: list[int] = []
 
-    def has_capacity(self) -> bool:
+    def put_record(self, key: bytes, record: Record) -> None:
+        value = encode_record(key, record)
+        self.operations.append(Put(key, value))
+        self.byte_count += len(value)
+
+    def delete_keys(self, key_range: KeyRange) -> None:
+        self.operations.append(DeleteRange(key_range.start, key_range.end))
+
+    def has_token_capacity(self) -> bool:
         return (
             self.entry_count < MAX_ENTRY_COUNT
             and len(self.tokens.tags) < MAX_TOKEN_COUNT
-            and len(self.operations) < self.max_entry_operation_count
             and self.byte_count < MAX_ENTRY_BYTE_COUNT
+        )
+
+    def has_session_capacity(self) -> bool:
+        return (
+            len(self.operations) < self.max_entry_operation_count
+            and len(self.tokens.tags) < MAX_TOKEN_COUNT + RESERVED_TOKEN_COUNT
+            and self.byte_count < MAX_ENTRY_BYTE_COUNT + RESERVED_BYTE_COUNT
         )
 
 
 class LogWriter:
     def __init__(self, keys: KeySpace, leader: LeaderRecord, catalog: Catalog) -> None:
+        self.is_recovered = False  # Until the caller sets this, batches have no entries.
         self.queue: deque[LogEntry] = deque()
+        self._deferred_entries: dict[int, deque[LogEntry]] = {}  # The second queue, by tag.
+        self._log_time = leader.log_time
         self.tail = LogTail()
         self._positions: dict[int, int] = {}  # By tag: of the last token in the tail or in flight.
         self._keys = keys
@@ -121,27 +154,33 @@ class LogWriter:
         self._queued_epoch = epoch
         self.queue.extend(entries)
 
-    def create_batch(self) -> Batch:
-        """Return an empty batch, which is a heartbeat."""
-        return Batch(self._keys, self._leader, is_cleanup_idle=not self._had_cleanup)
+    def build_batch(self, elapsed_s: float, is_loaded: Callable[[int], bool]) -> Batch:
+        """Return the next batch, `elapsed_s` after the previous one."""
+        self._log_time += min(max(elapsed_s, 0.0), MAX_LOG_TIME_STEP_S)
+        stored, retention_s = self._leader, self._catalog.retention_s
+        leader = msgspec.structs.replace(
+            stored, sequence=stored.sequence + 1, log_time=self._log_time, retention_s=retention_s
+        )
+        batch = Batch(leader, is_cleanup_idle=not self._had_cleanup)
+        if self.is_recovered:
+            self._fill_batch(batch, self._log_time, is_loaded)
+        max_unstored_s = min(MAX_UNSTORED_RETENTION_FRACTION * retention_s, MAX_UNSTORED_LOG_TIME_S)
+        is_outdated = self._log_time - stored.log_time >= max_unstored_s
+        if batch.operations or is_outdated or stored.retention_s != retention_s:
+            batch.put_record(self._keys.leader, leader)
+        return batch
 
-    def fill_batch(self, batch: Batch, now: float, is_loaded: Callable[[int], bool]) -> None:
-        while self.queue and batch.has_capacity() and self._add_entry(batch, self.queue[0], now):
-            self.queue.popleft()
-            batch.entry_count += 1
-        batch.has_backlog = bool(self.queue) and not batch.needs_lookup
-        entry_operation_count = len(batch.operations)
-        self._add_checkpoint(batch, now)
-        self._add_cleanup(batch, now, is_loaded)
-        batch.has_maintenance = len(batch.operations) > entry_operation_count
-        if batch.tokens.tags or batch.finishes or batch.removed_tags:
-            finishes = list(batch.finishes.values())
-            planes, logprobs = pack_tokens(batch.tokens), pack_logprobs(batch.tokens)
-            batch.record = BatchRecord(finishes, batch.removed_tags, planes, logprobs)
-            batch.put_record(self._keys.get_batch_key(batch.leader.sequence), batch.record)
+    def list_next_tags(self) -> set[int]:
+        """Return the sessions of the entries at the front of both queues."""
+        tags = set(islice(self._deferred_entries, MAX_ENTRY_COUNT))
+        for entry in islice(self.queue, MAX_ENTRY_COUNT):
+            if not isinstance(entry, EpochAdvanced):
+                tags.update(entry.tags if isinstance(entry, TokensAppended) else [entry.tag])
+        return tags
 
     def complete_batch(self, batch: Batch) -> None:
-        self._leader = batch.leader
+        if batch.operations:
+            self._leader = batch.leader
         for tag in batch.checkpointed_tags:
             if self.tail.frozen.pop(tag).end == self._positions.get(tag):
                 del self._positions[tag]
@@ -158,6 +197,51 @@ class LogWriter:
         segments = self.tail.list_segments()
         self._positions = {segment.tag: segment.end for segment in segments if segment.token_ids}
         return {segment.tag for segment in segments}
+
+    def _fill_batch(self, batch: Batch, now: float, is_loaded: Callable[[int], bool]) -> None:
+        queue = self.queue
+        while queue and batch.has_token_capacity() and self._route_entry(batch, queue[0], now):
+            queue.popleft()
+            batch.entry_count += 1
+        self._add_deferred_entries(batch, now)
+        batch.deferred_tags = frozenset(self._deferred_entries)
+        batch.has_backlog = bool(queue or batch.deferred_tags) and not batch.needs_lookup
+        entry_operation_count = len(batch.operations)
+        self._add_checkpoint(batch, now)
+        self._add_cleanup(batch, now, is_loaded)
+        batch.has_maintenance = len(batch.operations) > entry_operation_count
+        if batch.tokens.tags or batch.finishes or batch.removed_tags:
+            finishes = list(batch.finishes.values())
+            planes, logprobs = pack_tokens(batch.tokens), pack_logprobs(batch.tokens)
+            batch.record = BatchRecord(finishes, batch.removed_tags, planes, logprobs)
+            batch.put_record(self._keys.get_batch_key(batch.leader.sequence), batch.record)
+
+    def _route_entry(self, batch: Batch, entry: LogEntry, now: float) -> bool:
+        """Add `entry` to `batch` or to the second queue. Return False if it must stay queued."""
+        deferred = self._deferred_entries
+        match entry:
+            case TokensAppended():
+                other_rows, deferred_rows = entry.split_rows(deferred.keys())
+                if not self._add_tokens(batch, other_rows):
+                    return False
+                for tag, rows in deferred_rows.items():
+                    deferred[tag].append(rows)
+            case SessionOpened() | SessionDeleted():
+                deferred.setdefault(entry.tag, deque()).append(entry)
+            case SessionFinished() if entry.tag in deferred:
+                deferred[entry.tag].append(entry)
+            case _:
+                return self._add_entry(batch, entry, now)
+        return True
+
+    def _add_deferred_entries(self, batch: Batch, now: float) -> None:
+        while self._deferred_entries:
+            tag, entries = next(iter(self._deferred_entries.items()))
+            if not (batch.has_session_capacity() and self._add_entry(batch, entries[0], now)):
+                return
+            entries.popleft()
+            if not entries:
+                del self._deferred_entries[tag]
 
     def _add_entry(self, batch: Batch, entry: LogEntry, now: float) -> bool:
         """Return False if `entry` needs a later transaction. etcd allows one write per key."""
@@ -216,7 +300,7 @@ class LogWriter:
             chunk_digests = b"".join(digest for digest, _ in chunks)
             self._catalog.add_session(build_index(entry.request, entry.tag, chunk_digests, now))
         batch.opened_tags.append(entry.tag)
-        while self._unwritten_chunks and batch.has_capacity():
+        while self._unwritten_chunks and batch.has_session_capacity():
             digest, content = self._unwritten_chunks.popitem()
             batch.put_record(self._keys.get_chunk_key(digest), pack_chunk(content))
         if self._unwritten_chunks:
@@ -230,9 +314,9 @@ class LogWriter:
 
     def _remove_session(self, batch: Batch, tag: int) -> None:
         index = self._catalog.remove_session(tag)
-        batch.delete_keys(select_key(self._keys.get_index_key(tag)))
-        batch.delete_keys(select_key(self._keys.get_id_key(index.id_digest, tag)))
-        batch.delete_keys(select_prefix(self._keys.get_session_prefix(tag)))
+        batch.delete_keys(KeyRange.from_key(self._keys.get_index_key(tag)))
+        batch.delete_keys(KeyRange.from_key(self._keys.get_id_key(index.id_digest, tag)))
+        batch.delete_keys(KeyRange.from_prefix(self._keys.get_session_prefix(tag)))
         batch.finishes.pop(tag, None)
         self._positions.pop(tag, None)
         batch.removed_tags.append(tag)
@@ -247,7 +331,7 @@ class LogWriter:
 
         digests = self._catalog.pop_unreferenced_digests(batch.max_cleanup_operation_count)
         for digest in digests:
-            batch.delete_keys(select_key(self._keys.get_chunk_key(digest)))
+            batch.delete_keys(KeyRange.from_key(self._keys.get_chunk_key(digest)))
         limit = (batch.max_cleanup_operation_count - len(digests)) // OPERATIONS_PER_REMOVAL
         batch.expired_tags = self._catalog.pop_expired_tags(now, limit, is_in_use)
         for tag in batch.expired_tags:
@@ -286,7 +370,7 @@ class LogWriter:
                 batch.put_record(self._keys.get_index_key(tag), index)
                 batch.checkpointed_tags.append(tag)
         end_key = self._keys.get_batch_key(self._checkpoint_sequence)
-        batch.delete_keys({"key": self._keys.batch_prefix, "range_end": end_key})
+        batch.delete_keys(KeyRange(self._keys.batch_prefix, end_key))
         self._checkpoint_sequence = None
 
 
@@ -296,6 +380,6 @@ def _build_header(entry: SessionOpened) -> HeaderRecord:
 
 
 def _check_record_size(record: Record) -> None:
-    """etcd would reject a larger record on every retry, which would block the log."""
+    """A store would reject a larger record on every retry, which would block the log."""
     if (size := len(msgspec.msgpack.encode(record))) > MAX_RECORD_SIZE:
         raise ValueError(f"{type(record).__name__} has {size} bytes, above {MAX_RECORD_SIZE}")

@@ -5,23 +5,22 @@ from typing import NoReturn
 
 from splitserve.coordinator.election.warm_endpoint import WarmEndpoint
 from splitserve.coordinator.schedulers.process_pool import GroupProcessPool
-from splitserve.membership.cluster_state import ClusterRecord, decode_cluster_record
-from splitserve.tokenlog.etcd import EtcdClient
-from splitserve.tokenlog.keys import KeySpace
-from splitserve.tokenlog.reader import read_current_key
-from splitserve.tokenlog.records import StateRecord, decode_record
+from splitserve.membership.cluster_state import decode_cluster_record
+from splitserve.tokenlog.reader import read_cluster_state
+from splitserve.tokenlog.store import LogStore
 
 POLL_INTERVAL_S = 1.0
 
 
 async def follow_cluster_record(
-    etcd: EtcdClient, cluster_name: str, endpoint: WarmEndpoint, pool: GroupProcessPool
+    store: LogStore, endpoint: WarmEndpoint, pool: GroupProcessPool
 ) -> NoReturn:
     """Keep a connection to each worker and an idle process for each group, until cancelled."""
     connectors: dict[str, asyncio.Task[NoReturn]] = {}
     async with asyncio.TaskGroup() as tasks:
         while True:
-            if record := await _read_cluster_record(etcd, KeySpace(cluster_name).state):
+            if cluster_state := await read_cluster_state(store):
+                record = decode_cluster_record(cluster_state)
                 addresses = set(record.list_addresses())
                 for address in connectors.keys() - addresses:
                     connectors.pop(address).cancel()
@@ -30,11 +29,3 @@ async def follow_cluster_record(
                     connectors[address] = tasks.create_task(connector)
                 pool.grow_to(len(record.list_groups()))
             await asyncio.sleep(POLL_INTERVAL_S)
-
-
-async def _read_cluster_record(etcd: EtcdClient, key: bytes) -> ClusterRecord | None:
-    item = await read_current_key(etcd, key)
-    if item is None:
-        return None
-    state = decode_record(key, item.value, StateRecord)
-    return decode_cluster_record(state.cluster_state)

@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 
 from splitserve.errors import UserError
 from splitserve.rpc.tls import Credentials, require_credentials
-from splitserve.tokenlog.etcd import format_url
+from splitserve.tokenlog.etcd.client import format_url
 
 
 @dataclass(frozen=True)

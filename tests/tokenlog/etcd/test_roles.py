@@ -7,8 +7,8 @@ import sys
 
 import aiohttp
 
-from splitserve.tokenlog.member.config import MemberConfig, parse_members
-from splitserve.tokenlog.member.peers import Stopped, serve_state
+from splitserve.tokenlog.etcd.member.config import MemberConfig, parse_members
+from splitserve.tokenlog.etcd.member.peers import Stopped, serve_state
 from tests.rpc.roles import create_roles, create_unverifying_context
 from tests.tokenlog.harness import reserve_port, wait_until
 

@@ -12,11 +12,11 @@ import msgspec
 from aiohttp import web
 
 from splitserve.errors import UserError
-from splitserve.tokenlog.etcd import EtcdError
-from splitserve.tokenlog.install import EtcdVersion, parse_version
-from splitserve.tokenlog.member.browser_filter import is_browser_request
-from splitserve.tokenlog.member.config import MemberConfig
-from splitserve.tokenlog.member.directory import LogPosition
+from splitserve.tokenlog.etcd.client import EtcdError
+from splitserve.tokenlog.etcd.executable import EtcdVersion, parse_version
+from splitserve.tokenlog.etcd.member.browser_filter import is_browser_request
+from splitserve.tokenlog.etcd.member.config import MemberConfig
+from splitserve.tokenlog.etcd.member.directory import LogPosition
 
 PROBE_TIMEOUT_S = 1.0
 _STATE_PATH = "/splitserve/v1/members/{name}"

@@ -6,9 +6,9 @@ import logging
 import time
 from typing import NoReturn
 
-from splitserve.tokenlog.etcd import REQUEST_TIMEOUT_S, EtcdClient, EtcdError
-from splitserve.tokenlog.etcd_messages import MembersResponse, Request, Response
-from splitserve.tokenlog.member.config import MemberConfig
+from splitserve.tokenlog.etcd.client import REQUEST_TIMEOUT_S, EtcdClient, EtcdError
+from splitserve.tokenlog.etcd.member.config import MemberConfig
+from splitserve.tokenlog.etcd.messages import MembersResponse, Request, Response
 
 logger = logging.getLogger(__name__)
 

@@ -16,14 +16,14 @@ import aiohttp
 import msgspec
 
 from splitserve.rpc.tls import Credentials
-from splitserve.tokenlog.etcd import (
+from splitserve.tokenlog.etcd.client import (
     REQUEST_TIMEOUT_S,
     EtcdClient,
     EtcdError,
     create_http_session,
     format_url,
 )
-from splitserve.tokenlog.etcd_messages import Request, Response
+from splitserve.tokenlog.etcd.messages import Request, Response
 from splitserve.tokenlog.space import StoreUsage
 
 logger = logging.getLogger(__name__)

@@ -6,13 +6,12 @@ import signal
 
 import pytest
 
-from splitserve.tokenlog.damage_reports import describe_log_problem
-from splitserve.tokenlog.etcd import create_http_session
-from splitserve.tokenlog.etcd_messages import Response
-from splitserve.tokenlog.member import integrity
-from splitserve.tokenlog.member.administration import MemberAdministrator
-from splitserve.tokenlog.member.config import MemberConfig, parse_members
-from tests.tokenlog.harness import NAMES, wait_until
+from splitserve.tokenlog.etcd.client import create_http_session
+from splitserve.tokenlog.etcd.member import integrity
+from splitserve.tokenlog.etcd.member.administration import MemberAdministrator
+from splitserve.tokenlog.etcd.member.config import MemberConfig, parse_members
+from splitserve.tokenlog.etcd.messages import Response
+from tests.tokenlog.harness import NAMES, read_health, wait_until
 
 
 @pytest.fixture
@@ -47,16 +46,19 @@ async def test_idle_log_is_verified_after_its_last_revision_was_compacted(checke
     assert await checker.verify_peers()
 
 
-async def test_status_has_a_report_until_the_node_is_verified(shared_cluster, checker, client):
+async def test_status_has_a_report_until_the_node_is_verified(shared_cluster, checker, store):
+    async def describe_problem():
+        return (await read_health(store)).describe_problem()
+
     supervisor = shared_cluster.processes["log-0"]
     supervisor.send_signal(signal.SIGSTOP)
     try:
         await checker.report_damage("the database of log-0 is damaged")
-        assert "log-0 is damaged" in await wait_until(lambda: describe_log_problem(client))
+        assert "log-0 is damaged" in await wait_until(describe_problem)
     finally:
         supervisor.send_signal(signal.SIGCONT)
 
     async def has_no_problem():
-        return await describe_log_problem(client) is None
+        return await describe_problem() is None
 
     await wait_until(has_no_problem)

@@ -13,16 +13,22 @@ import pytest
 from splitserve.errors import UserError
 from splitserve.rpc.tls import create_credentials
 from splitserve.tokenlog.entries import SessionDeleted
-from splitserve.tokenlog.etcd import EtcdClient
-from splitserve.tokenlog.etcd_messages import RangeResponse, Response
-from splitserve.tokenlog.install import find_etcd
-from splitserve.tokenlog.member.config import MemberConfig, parse_members
-from splitserve.tokenlog.member.directory import LogPosition, lock_directory
-from splitserve.tokenlog.member.peers import Running, Stopped, select_resuming_members, serve_state
+from splitserve.tokenlog.etcd.client import EtcdClient
+from splitserve.tokenlog.etcd.executable import find_etcd
+from splitserve.tokenlog.etcd.member.config import MemberConfig, parse_members
+from splitserve.tokenlog.etcd.member.directory import LogPosition, lock_directory
+from splitserve.tokenlog.etcd.member.peers import (
+    Running,
+    Stopped,
+    select_resuming_members,
+    serve_state,
+)
+from splitserve.tokenlog.etcd.messages import RangeResponse, Response
 from tests.tokenlog.harness import (
     TIMEOUT_S,
     LogCluster,
     create_entry,
+    create_store,
     create_tokens,
     reserve_port,
     run_coordinator,
@@ -95,13 +101,13 @@ async def test_defragmentation_erases_a_deleted_session_from_the_database(tmp_pa
         return sum(b"confidential" in path.read_bytes() for path in paths)
 
     with LogCluster(tmp_path, "--defragment-interval=2") as cluster:
-        async with cluster.create_client() as client, run_coordinator(client) as coordinator:
+        async with cluster.create_store() as store, run_coordinator(store) as coordinator:
             await coordinator.commit_entries(create_entry(1, session_id="confidential" * 10_000))
             await wait_until(lambda: count_files_with_session() == 3)
             await coordinator.commit_entries(SessionDeleted(1))
             # Automatic compaction would take up to 20 s.
-            response = await client.send_request("kv/put", {"key": b"key"}, Response)
-            await client.send_request(
+            response = await store.client.send_request("kv/put", {"key": b"key"}, Response)
+            await store.client.send_request(
                 "kv/compaction", {"revision": response.header.revision}, Response
             )
             await wait_until(lambda: count_files_with_session() == 0)
@@ -175,7 +181,8 @@ def plain_etcd_url(tmp_path):
 async def test_plain_etcd_takes_bursts_and_keeps_its_history(plain_etcd_url):
     opened = [create_entry(0, 600_000), *(create_entry(tag, 10) for tag in range(1, 300))]
     tokens = [entry for tag in range(300) for entry in create_tokens(tag, 0, 20)]
-    async with EtcdClient([plain_etcd_url], None) as client, run_coordinator(client) as coordinator:
+    async with create_store([plain_etcd_url]) as store, run_coordinator(store) as coordinator:
+        client = store.client
         assert await wait_until(client.get_leader_name) == "default"
         await coordinator.commit_entries(*opened, *tokens)
         sessions = await coordinator.log.load_tagged_sessions(range(300))

@@ -3,10 +3,8 @@
 import asyncio
 import contextlib
 import itertools
-import logging
-import math
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable, Sequence
 from typing import Self, TypeVar
 
 import aiohttp
@@ -15,23 +13,19 @@ import msgspec
 from splitserve.errors import UserError
 from splitserve.rpc.address import format_address, parse_address
 from splitserve.rpc.tls import Credentials, require_credentials
-from splitserve.tokenlog.etcd_messages import MembersResponse, Request, Response, StatusResponse
-
-logger = logging.getLogger(__name__)
+from splitserve.tokenlog.etcd.messages import MembersResponse, Request, Response, StatusResponse
+from splitserve.tokenlog.store import StoreError
 
 REQUEST_TIMEOUT_S = 3.0
 HEDGE_DELAY_S = 0.15
-RETRY_DELAY_S = 0.05
 STATUS_TIMEOUT_S = 0.35
 MEMBER_LIST_TIMEOUT_S = 0.15
-WARNING_INTERVAL_S = 5.0
 MAX_HEALTHY_LAG = 500  # Raft entries that a healthy member may have left to apply.
 
 ResponseT = TypeVar("ResponseT", bound=Response)
-ResultT = TypeVar("ResultT")
 
 
-class EtcdError(Exception):
+class EtcdError(StoreError):
     """A request failed or timed out. A write may have been applied, or may be applied later."""
 
 
@@ -67,9 +61,9 @@ class EtcdClient:
         self._preferred_url = self._urls[0]
         self._confirming_urls: set[str] = set()
         self._raft_term = 0
-        self._member_names: dict[str, str] = {}
-        self._status_poll: asyncio.Task[list[StatusResponse]] | None = None
-        self._last_warning_time = -math.inf
+        self._member_ids: dict[str, str] = {}  # By URL.
+        self._member_names: dict[str, str] = {}  # By member id.
+        self._status_poll: asyncio.Task[list[StatusResponse | None]] | None = None
 
     async def __aenter__(self) -> Self:
         self._session = create_http_session(self._credentials)
@@ -178,20 +172,16 @@ class EtcdClient:
         details = "; ".join(f"{url}: {problem}" for url, problem in problems.items())
         raise EtcdError(f"etcd request {path} failed ({details})")
 
-    async def retry_operation(self, operation: Callable[[], Awaitable[ResultT]]) -> ResultT:
-        """Repeat `operation` until it raises no `EtcdError`, however long the outage lasts."""
-        while True:
-            try:
-                return await operation()
-            except EtcdError as error:
-                if time.monotonic() - self._last_warning_time > WARNING_INTERVAL_S:
-                    self._last_warning_time = time.monotonic()
-                    logger.warning("%s; retrying", error)
-            await asyncio.sleep(RETRY_DELAY_S)
-
     async def get_statuses(self) -> list[StatusResponse]:
         """Return the status of each member that responds within `STATUS_TIMEOUT_S`."""
-        return await asyncio.shield(self._start_status_poll())
+        return [status for status in (await self.get_statuses_by_url()).values() if status]
+
+    async def get_statuses_by_url(self) -> dict[str, StatusResponse | None]:
+        return dict(zip(self._urls, await asyncio.shield(self._start_status_poll()), strict=True))
+
+    def get_member_name(self, url: str) -> str | None:
+        """Return the name as of the last `get_leader_name`."""
+        return self._member_names.get(self._member_ids.get(url, ""))
 
     async def get_leader_name(self) -> str | None:
         # A poll that waits for a hung member can span an election.
@@ -203,12 +193,12 @@ class EtcdClient:
         if not statuses:
             return None
         leader_id = max(statuses, key=lambda status: status.raft_term).leader
-        if leader_id not in self._member_names:
+        if not self._member_names.keys() >= {leader_id, *self._member_ids.values()}:
             with contextlib.suppress(EtcdError):
                 response = await self.send_request(
                     "cluster/member/list", {}, MembersResponse, timeout_s=MEMBER_LIST_TIMEOUT_S
                 )
-                self._member_names = {item.id: item.name for item in response.members if item.name}
+                self._member_names |= {item.id: item.name for item in response.members if item.name}
         return self._member_names.get(leader_id)
 
     async def count_healthy_members(self) -> tuple[int, int]:
@@ -228,14 +218,13 @@ class EtcdClient:
             self._raft_term = raft_term
             self._start_status_poll()
 
-    def _start_status_poll(self) -> asyncio.Task[list[StatusResponse]]:
+    def _start_status_poll(self) -> asyncio.Task[list[StatusResponse | None]]:
         if self._status_poll is None or self._status_poll.done():
             self._status_poll = asyncio.create_task(self._poll_members())
         return self._status_poll
 
-    async def _poll_members(self) -> list[StatusResponse]:
-        statuses = await asyncio.gather(*map(self._poll_member, self._urls))
-        return [status for status in statuses if status]
+    async def _poll_members(self) -> list[StatusResponse | None]:
+        return await asyncio.gather(*map(self._poll_member, self._urls))
 
     async def _poll_member(self, url: str) -> StatusResponse | None:
         try:
@@ -245,6 +234,7 @@ class EtcdClient:
             return None
         if isinstance(status, EtcdError):
             return None
+        self._member_ids[url] = status.header.member_id
         if status.leader == status.header.member_id and status.raft_term >= self._raft_term:
             self._preferred_url, self._raft_term = url, status.raft_term
         return status

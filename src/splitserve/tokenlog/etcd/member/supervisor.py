@@ -19,14 +19,14 @@ from typing import NoReturn
 import aiohttp
 
 from splitserve.errors import UserError, get_first_error
-from splitserve.tokenlog.etcd import EtcdClient, EtcdError, create_http_session
-from splitserve.tokenlog.install import find_etcd, read_supported_version
-from splitserve.tokenlog.member import peers
-from splitserve.tokenlog.member.administration import POLL_INTERVAL_S, MemberAdministrator
-from splitserve.tokenlog.member.config import MemberConfig
-from splitserve.tokenlog.member.directory import MemberDirectory, lock_directory
-from splitserve.tokenlog.member.integrity import IntegrityChecker
-from splitserve.tokenlog.member.process import Flags, run_etcd, wait_for_ports
+from splitserve.tokenlog.etcd.client import EtcdClient, EtcdError, create_http_session
+from splitserve.tokenlog.etcd.executable import find_etcd, read_supported_version
+from splitserve.tokenlog.etcd.member import peers
+from splitserve.tokenlog.etcd.member.administration import POLL_INTERVAL_S, MemberAdministrator
+from splitserve.tokenlog.etcd.member.config import MemberConfig
+from splitserve.tokenlog.etcd.member.directory import MemberDirectory, lock_directory
+from splitserve.tokenlog.etcd.member.integrity import IntegrityChecker
+from splitserve.tokenlog.etcd.member.process import Flags, run_etcd, wait_for_ports
 
 logger = logging.getLogger(__name__)
 

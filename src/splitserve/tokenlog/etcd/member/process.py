@@ -17,9 +17,9 @@ from tempfile import TemporaryDirectory
 from splitserve.errors import UserError
 from splitserve.rpc.address import create_listen_error, format_address
 from splitserve.rpc.tls import Credentials
-from splitserve.tokenlog.install import EtcdVersion
-from splitserve.tokenlog.member.browser_filter import serve_filtered_port
-from splitserve.tokenlog.member.config import MemberConfig
+from splitserve.tokenlog.etcd.executable import EtcdVersion
+from splitserve.tokenlog.etcd.member.browser_filter import serve_filtered_port
+from splitserve.tokenlog.etcd.member.config import MemberConfig
 
 STOP_TIMEOUT_S = 1.0
 PORT_RELEASE_TIMEOUT_S = 2.0

@@ -8,10 +8,9 @@ import sys
 import aiohttp
 import pytest
 
-from splitserve.tokenlog.etcd import EtcdClient
-from splitserve.tokenlog.member.config import MemberConfig, parse_members
-from splitserve.tokenlog.member.peers import Stopped, serve_state
-from tests.tokenlog.harness import create_entry, reserve_port, run_coordinator
+from splitserve.tokenlog.etcd.member.config import MemberConfig, parse_members
+from splitserve.tokenlog.etcd.member.peers import Stopped, serve_state
+from tests.tokenlog.harness import create_entry, create_store, reserve_port, run_coordinator
 
 BROWSER_HEADERS = [
     {"Origin": "https://page.invalid"},
@@ -49,8 +48,8 @@ def keyless_node_ports(tmp_path):
 
 async def test_running_node_refuses_browsers_on_both_ports(keyless_node_ports):
     async with (
-        EtcdClient([f"127.0.0.1:{keyless_node_ports[0]}"], None) as client,
-        run_coordinator(client) as coordinator,
+        create_store([f"127.0.0.1:{keyless_node_ports[0]}"]) as store,
+        run_coordinator(store) as coordinator,
     ):
         await coordinator.commit_entries(create_entry(1))
         for port in keyless_node_ports:

@@ -7,6 +7,8 @@ from typing import Any
 
 import msgspec
 
+from splitserve.tokenlog.store import KeyRange, Operation, Put
+
 MAX_OPERATION_COUNT = 128  # The default of etcd's --max-txn-ops.
 
 Request = dict[str, Any]
@@ -14,7 +16,7 @@ Request = dict[str, Any]
 
 def get_prefix_end(prefix: bytes) -> bytes:
     """Return the lowest key above all keys that start with the ASCII string `prefix`."""
-    return prefix[:-1] + bytes([prefix[-1] + 1])
+    return KeyRange.from_prefix(prefix).end
 
 
 def select_key(key: bytes) -> Request:
@@ -23,6 +25,25 @@ def select_key(key: bytes) -> Request:
 
 def select_prefix(prefix: bytes) -> Request:
     return {"key": prefix, "range_end": get_prefix_end(prefix)}
+
+
+def select_range(start: bytes, end: bytes) -> Request:
+    return select_key(start) if end == start + b"\0" else {"key": start, "range_end": end}
+
+
+def compare_value(key: bytes, expected_value: bytes) -> Request:
+    return {"key": key, "target": "VALUE", "value": expected_value}
+
+
+def compare_revision(key: bytes, expected_revision: int) -> Request:
+    """The revision of an absent key is 0."""
+    return {"key": key, "target": "MOD", "mod_revision": expected_revision}
+
+
+def encode_operation(operation: Operation) -> Request:
+    if isinstance(operation, Put):
+        return {"request_put": {"key": operation.key, "value": operation.value}}
+    return {"request_delete_range": select_range(operation.start, operation.end)}
 
 
 class ResponseHeader(msgspec.Struct, frozen=True):
@@ -56,6 +77,9 @@ class TransactionResponse(Response):
     def get_ranges(self) -> list[list[KeyValue]]:
         """Return the result of each range operation, in request order."""
         return [item.response_range.kvs for item in self.responses if item.response_range]
+
+    def get_first_items(self) -> list[KeyValue | None]:
+        return [next(iter(items), None) for items in self.get_ranges()]
 
 
 class StatusResponse(Response, rename="camel"):

@@ -6,13 +6,17 @@ import os
 import pytest
 
 from splitserve.errors import UserError
-from splitserve.tokenlog import install
-from splitserve.tokenlog.etcd import EtcdError, create_http_session
-from splitserve.tokenlog.install import EtcdVersion, check_server_versions, read_supported_version
-from splitserve.tokenlog.member.config import MemberConfig, parse_members
-from splitserve.tokenlog.member.directory import lock_directory
-from splitserve.tokenlog.member.peers import check_cluster_version
-from splitserve.tokenlog.member.process import build_environment
+from splitserve.tokenlog.etcd import executable as install
+from splitserve.tokenlog.etcd.client import EtcdError, create_http_session
+from splitserve.tokenlog.etcd.executable import (
+    EtcdVersion,
+    check_server_versions,
+    read_supported_version,
+)
+from splitserve.tokenlog.etcd.member.config import MemberConfig, parse_members
+from splitserve.tokenlog.etcd.member.directory import lock_directory
+from splitserve.tokenlog.etcd.member.peers import check_cluster_version
+from splitserve.tokenlog.etcd.member.process import build_environment
 from tests.tokenlog.harness import NAMES, create_entry, run_coordinator, wait_until
 
 
@@ -78,7 +82,7 @@ async def test_unsupported_version_leaves_the_directory_unchanged(cluster, tmp_p
 
 
 async def test_previous_data_outlives_interrupted_rejoins(cluster):
-    async with cluster.create_client() as client, run_coordinator(client) as coordinator:
+    async with cluster.create_store() as store, run_coordinator(store) as coordinator:
         await coordinator.commit_entries(create_entry(1))
         cluster.kill_nodes("log-0")
         cluster.start_node("log-0")
@@ -95,5 +99,5 @@ async def test_previous_data_outlives_interrupted_rejoins(cluster):
         cluster.start_node(name)
     cluster.start_node("log-0", "--force-new-cluster")
     await cluster.wait_until_healthy()
-    async with cluster.create_client() as client, run_coordinator(client) as coordinator:
+    async with cluster.create_store() as store, run_coordinator(store) as coordinator:
         assert list(await coordinator.log.load_sessions(["session-1"])) == ["session-1"]

@@ -1,10 +1,9 @@
 """The keys through which log nodes tell the coordinators, and so the status, about damaged data."""
 
-import asyncio
 import contextlib
 
-from splitserve.tokenlog.etcd import STATUS_TIMEOUT_S, EtcdClient, EtcdError
-from splitserve.tokenlog.etcd_messages import RangeResponse, Response, select_key, select_prefix
+from splitserve.tokenlog.etcd.client import STATUS_TIMEOUT_S, EtcdClient, EtcdError
+from splitserve.tokenlog.etcd.messages import RangeResponse, Response, select_key, select_prefix
 
 _KEY_PREFIX = b"/splitserve-damage/"
 
@@ -19,16 +18,6 @@ async def read_damage_reports(client: EtcdClient) -> dict[str, str]:
         return {}
     items = ((item.key.removeprefix(_KEY_PREFIX), item.value) for item in response.kvs)
     return {name.decode(errors="replace"): text.decode(errors="replace") for name, text in items}
-
-
-async def describe_log_problem(client: EtcdClient) -> str | None:
-    (healthy_count, member_count), reports = await asyncio.gather(
-        client.count_healthy_members(), read_damage_reports(client)
-    )
-    problems = list(reports.values())
-    if healthy_count < member_count:
-        problems.insert(0, f"{healthy_count} of the log's {member_count} members are healthy")
-    return "; ".join(problems) or None
 
 
 async def write_damage_report(client: EtcdClient, name: str, text: str) -> None:

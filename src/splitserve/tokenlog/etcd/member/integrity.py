@@ -15,11 +15,11 @@ from typing import NamedTuple
 import aiohttp
 import msgspec
 
-from splitserve.tokenlog.damage_reports import delete_damage_report, write_damage_report
-from splitserve.tokenlog.etcd import REQUEST_TIMEOUT_S, EtcdClient, EtcdError
-from splitserve.tokenlog.etcd_messages import Response, select_key
-from splitserve.tokenlog.member.administration import POLL_INTERVAL_S, MemberAdministrator
-from splitserve.tokenlog.member.config import MemberConfig
+from splitserve.tokenlog.etcd.client import REQUEST_TIMEOUT_S, EtcdClient, EtcdError
+from splitserve.tokenlog.etcd.damage_reports import delete_damage_report, write_damage_report
+from splitserve.tokenlog.etcd.member.administration import POLL_INTERVAL_S, MemberAdministrator
+from splitserve.tokenlog.etcd.member.config import MemberConfig
+from splitserve.tokenlog.etcd.messages import Response, select_key
 
 logger = logging.getLogger(__name__)
 

@@ -1,0 +1,1 @@
+"""The token log's store on etcd: its client, and the supervisor of a member."""
