@@ -14,7 +14,7 @@ from tests.tensor.helpers import create_batch, create_device, register_ops
 WIDTH = 203
 
 
-def run_sampler(logits, records, thread_count=2):
+def run_sampler(logits, records, thread_count=2, masks=()):
     """Sample each record at position 0. Return the token ids and the encoded log probabilities."""
     logits = np.asarray(logits, np.float32)
     row_count, width = len(records), logits.shape[-1]
@@ -22,6 +22,7 @@ def run_sampler(logits, records, thread_count=2):
     digest = register_ops(device, [ops.Input(width), ops.SelectRows(0), ops.Sample(1)])
     inputs = np.broadcast_to(logits, (row_count, width))
     batch = create_batch(inputs, records, positions=[0] * row_count, output_rows=range(row_count))
+    batch.masks = dict(masks)
     output = device.run_graph(digest, batch)
     return np.frombuffer(output, np.int32, row_count).tolist(), output[4 * row_count :]
 
@@ -131,7 +132,7 @@ BIASED_RECORD = SamplingParams(logit_bias=((1, 1),)).encode()
         (SamplingParams(repetition_penalty=2).encode([-1]), r"token_ids\[0\] is -1"),
         (BIASED_RECORD + struct.pack("<i", 2**31 - 1), r"token_ids\[1\] is 2147483647"),
         (BIASED_RECORD[:-4], "too few for 1 biases"),
-        (BIASED_RECORD[:-1], "has 55 bytes"),
+        (BIASED_RECORD[:-1], "has 59 bytes"),
         (BIASED_RECORD[:24], "has 24 bytes"),
         (SamplingParams(top_logprobs=21).encode(), "top_logprobs 21"),
         (SamplingParams(min_p=2).encode(), "min_p 2"),
@@ -143,3 +144,35 @@ BIASED_RECORD = SamplingParams(logit_bias=((1, 1),)).encode()
 def test_invalid_record_is_refused(record, message):
     with pytest.raises(DeviceError, match=message):
         run_sampler(LOGITS[0], [b"\0", record])
+
+
+@pytest.mark.parametrize("window", [1, 5, 12, 100])
+def test_repetition_window_penalizes_only_the_last_tokens(window):
+    rng = np.random.default_rng(window)
+    for seed in range(30):
+        logits = rng.normal(size=12).astype(np.float32) * 3
+        prompt, generated = rng.integers(12, size=(2, 8)).tolist()
+        plain = SamplingParams(seed=seed, frequency_penalty=0.5)
+        windowed = replace(plain, repetition_penalty=4, repetition_window=window)
+        recent_ids, penalized = (prompt + generated)[-window:], logits.copy()
+        penalized[recent_ids] = np.where(logits > 0, logits / 4, logits * 4)[recent_ids]
+        expected = run_sampler(penalized, [encode_record(plain, prompt, generated)])
+        assert run_sampler(logits, [encode_record(windowed, prompt, generated)]) == expected
+
+
+@pytest.mark.parametrize("fields", [{}, {"temperature": 0}, {"top_k": 3}, {"top_p": 0.5}])
+def test_mask_removes_tokens_before_truncation_and_keeps_logprobs(fields):
+    rng = np.random.default_rng(0)
+    logits = rng.normal(size=WIDTH).astype(np.float32) * 3
+    is_allowed = (rng.random(224) < 0.1) & (np.arange(224) != logits.argmax())
+    masks = dict.fromkeys(range(1, 50), np.packbits(is_allowed, bitorder="little").tobytes())
+    for top_logprobs in (None, 1):
+        sampling = SamplingParams(top_logprobs=top_logprobs, **fields)
+        records = [replace(sampling, seed=seed).encode() for seed in range(50)]
+        token_ids, logprobs = run_sampler(logits, records, masks=masks)
+        expected_ids, _ = run_sampler(np.where(is_allowed[:WIDTH], logits, -np.inf), records)
+        assert token_ids == run_sampler(logits, records[:1])[0] + expected_ids[1:]
+        assert is_allowed[token_ids[1:]].all()
+    last = decode_logprobs(logprobs[-12:])
+    assert last.alternatives[0][0] == logits.argmax()
+    assert last.logprob == pytest.approx(logits[token_ids[-1]] - np.logaddexp.reduce(logits), 1e-5)

@@ -216,6 +216,8 @@ def test_mutated_batch_is_refused_or_yields_valid_tokens(device, encoded_graph):
                 batch.inputs = mutate_bytes(value, generator)
             elif field.name == "sampling":
                 batch.sampling = [mutate_bytes(value[0], generator)]
+            elif field.name == "masks":
+                batch.masks = {generator.randrange(2): mutate_bytes(bytes(8), generator)}
             elif generator.random() < 0.2:
                 shape = [generator.randrange(4) for _ in value.shape]
                 setattr(batch, field.name, np.resize(value, shape))

@@ -13,6 +13,7 @@ from splitserve.protocol.worker import (
     StepResult,
     WorkerEvent,
 )
+from splitserve.tensor.grammar import MAX_GRAMMAR_BYTES
 from splitserve.tensor.sampling import MAX_LOGIT_BIASES, MAX_TOP_LOGPROBS, SamplingParams
 
 
@@ -82,6 +83,8 @@ def _find_invalid_sampling_field(sampling: SamplingParams, vocab_size: int) -> s
         "presence_penalty": abs(sampling.presence_penalty) < 1e30,
         "frequency_penalty": abs(sampling.frequency_penalty) < 1e30,
         "repetition_penalty": 1e-30 < sampling.repetition_penalty < 1e30,
+        "repetition_window": 0 <= sampling.repetition_window < 2**31,
+        "grammar": len(sampling.grammar) <= MAX_GRAMMAR_BYTES,
         "logit_bias": len(sampling.logit_bias) <= MAX_LOGIT_BIASES
         and all(0 <= id_ < vocab_size and abs(bias) < 1e30 for id_, bias in sampling.logit_bias),
         "top_logprobs": 0 <= (sampling.top_logprobs or 0) <= min(MAX_TOP_LOGPROBS, vocab_size),

@@ -4,6 +4,8 @@ A record is `_GREEDY_RECORD`, or `_BASE` alone, or an extended record:
 
     _BASE, _EXTENSION, float32 biases, and the int32 ids of the biased tokens, of the prompt's
     distinct tokens and of the generated tokens. The generated tokens may be in any order.
+    With `repetition_window`, the prompt's last tokens replace its distinct ones, and all tokens
+    are in order.
 """
 
 import math
@@ -21,7 +23,7 @@ MAX_TOP_LOGPROBS = 20
 MAX_LOGIT_BIASES = 1024
 
 _BASE = struct.Struct("<ffIQ")
-_EXTENSION = struct.Struct("<ffffiII")
+_EXTENSION = struct.Struct("<ffffiIIi")
 _GREEDY_RECORD = b"\0"
 _ALTERNATIVE = struct.Struct("<if")
 BASE_BYTES = _BASE.size
@@ -41,6 +43,7 @@ class SamplingParams(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unk
     repetition_penalty: float = 1.0  # This one counts the prompt too.
     logit_bias: tuple[tuple[int, float], ...] = ()  # (token id, bias)
     top_logprobs: int | None = None  # None returns no log probability, 0 only the sampled token's.
+    repetition_window: int = 0  # If set, `repetition_penalty` counts only this many last tokens.
     grammar: str = ""  # For `grammar.Matcher`. It reaches the device as masks, not in the record.
 
     @property
@@ -58,6 +61,8 @@ class SamplingParams(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unk
         if not (self.min_p or self.has_penalties or self.logit_bias or self.logprob_bytes):
             return base if self.temperature else _GREEDY_RECORD
         prompt_ids = np.unique(np.array(prompt if self.repetition_penalty != 1 else (), np.int32))
+        if self.repetition_window:
+            prompt_ids = np.array(prompt[-self.repetition_window :], np.int32)
         extension = _EXTENSION.pack(
             self.min_p,
             self.presence_penalty,
@@ -66,6 +71,7 @@ class SamplingParams(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unk
             -1 if self.top_logprobs is None else self.top_logprobs,
             len(self.logit_bias),
             len(prompt_ids),
+            self.repetition_window,
         )
         biases = array("f", [bias for _, bias in self.logit_bias])
         biased_ids = array("i", [token_id for token_id, _ in self.logit_bias])
@@ -151,7 +157,7 @@ def _check_base(index: int, record: bytes) -> None:
 def _parse_extension(index: int, record: bytes, logit_count: int) -> tuple[int, int]:
     """Return `top_logprobs`, which is -1 for None, and the offset of the record's token ids."""
     fields = _EXTENSION.unpack_from(record, BASE_BYTES)
-    min_p, presence, frequency, repetition, top_logprobs, bias_count, prompt_count = fields
+    min_p, presence, frequency, repetition, top_logprobs, bias_count, prompt_count, _ = fields
     if not (0 <= min_p <= 1 and math.isfinite(presence + frequency) and 0 < repetition < math.inf):
         raise DeviceError(
             f"sampling[{index}] has min_p {min_p} and penalties {fields[1:4]}, expected a min_p of "

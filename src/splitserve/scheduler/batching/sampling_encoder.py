@@ -19,8 +19,9 @@ def encode_sampling_delta(cursor: Cursor) -> SamplingDelta:
     start = sequence.prompt_length if base_key is None else cursor.sampling_token_count
     data = sequence.tokens[start:].tobytes() if sequence.has_penalties else b""
     if base_key is None:
-        sorted_ids = np.sort(np.frombuffer(data, np.int32))  # They compress better.
-        data = zlib.compress(sequence.sampling + sorted_ids.tobytes(), level=1)
+        if not sequence.request.sampling.repetition_window:  # Sorted ids compress better.
+            data = np.sort(np.frombuffer(data, np.int32)).tobytes()
+        data = zlib.compress(sequence.sampling + data, level=1)
         # A delta consumes its base, so equal records of two cursors need different keys.
         key = xxh3_64_intdigest(f"{sequence.tag},{cursor.lane},".encode() + data)
     else:

@@ -18,17 +18,21 @@ def adjust_logits(logits: int, scratch: int, record: int, token_ids: int, id_cou
     values, counts, ids = view_float32(logits), view_int32(scratch), view_int32(token_ids)
     floats, integers = view_float32(record + BASE_BYTES), view_int32(record + BASE_BYTES)
     presence, frequency, repetition = floats[1], floats[2], floats[3]
-    bias_count, prompt_count = integers[5], integers[6]
+    bias_count, prompt_count, window = integers[5], integers[6], integers[7]
     for index in range(bias_count):
         values[ids[index]] += view_float32(record + HEADER_BYTES)[index]
     for index in range(bias_count, id_count):
         counts[ids[index]] = 0
+    # A count is twice the number of generated occurrences, plus 1 within the repetition window.
     for index in range(bias_count + prompt_count, id_count):
-        counts[ids[index]] += 1
+        counts[ids[index]] += 2
+    for index in range(max(bias_count, id_count - window if window > 0 else 0), id_count):
+        counts[ids[index]] |= 1
     for index in range(bias_count, id_count):
-        value, count = np.float64(values[ids[index]]), np.float64(counts[ids[index]])
+        value, count = np.float64(values[ids[index]]), np.float64(counts[ids[index]] >> 1)
         if count >= 0:
-            value = value / repetition if value > 0 else value * repetition
+            if counts[ids[index]] & 1:
+                value = value / repetition if value > 0 else value * repetition
             values[ids[index]] = value - count * frequency - min(count, 1.0) * presence
             counts[ids[index]] = -1  # Each distinct token is penalized once.
 
