@@ -147,13 +147,15 @@ class EtcdWriter:
         request = {
             "compare": conditions,
             "success": list(map(encode_operation, [*operations, heartbeat])),
+            "failure": [{"request_range": select_key(heartbeat.key)}],
         }
         response = await _send_transaction(self._client, request)
         if response.succeeded:
             self.revision = response.header.revision
             return
-        # An earlier attempt may have been applied, or the responding member may be damaged.
-        (item,) = await read_current_keys(self._client, heartbeat.key)
+        (item,) = response.get_first_items()  # An earlier attempt may have been applied.
+        if item is None or item.value != heartbeat.value:  # The responding member may be damaged.
+            (item,) = await read_current_keys(self._client, heartbeat.key)
         if item is None or item.value != heartbeat.value:
             raise LeadershipLostError(f"{self._record.node_name} is not the leader")
         self.revision = item.mod_revision
