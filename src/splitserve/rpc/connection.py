@@ -133,6 +133,10 @@ class Connection(asyncio.BufferedProtocol):
     def send_error(self, request_id: int, text: str) -> None:
         self._send_frame(FrameKind.ERROR, request_id, text)
 
+    def get_write_buffer_size(self) -> int:
+        """Return the bytes that have not been passed to the kernel yet."""
+        return self._transport.get_write_buffer_size() if self.is_open else 0
+
     def close(self, reason: str = "closed by this node") -> None:
         """Close without waiting for the peer. Frames not yet passed to the kernel are lost."""
         self._is_close_requested = True

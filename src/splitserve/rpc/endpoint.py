@@ -23,13 +23,20 @@ class Endpoint:
     """`incoming_type` is the msgspec type of all that peers may send, replies included."""
 
     def __init__(
-        self, incoming_type: Any, credentials: Credentials | None, incarnation: int | None = None
+        self,
+        incoming_type: Any,
+        credentials: Credentials | None,
+        incarnation: int | None = None,
+        server_role: str | None = None,
     ) -> None:
+        """`server_role` replaces the role to which the role of `credentials` usually connects."""
         self.epoch = 0
         self.incarnation = secrets.randbits(63) if incarnation is None else incarnation
         self._incoming_type = incoming_type
         self._credentials = credentials
-        self._client_context = credentials.create_endpoint_context() if credentials else None
+        self._client_context = (
+            credentials.create_endpoint_context(server_role) if credentials else None
+        )
 
     async def listen(self, host: str, port: int, handler: Handler) -> asyncio.Server:
         """Accept connections. Closing the returned server leaves accepted connections open."""

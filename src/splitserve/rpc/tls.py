@@ -66,9 +66,9 @@ class Credentials:
         context.num_tickets = 0  # Nodes never resume a TLS session.
         return context
 
-    def create_endpoint_context(self) -> ssl.SSLContext:
-        """Return the client context for this role's entry in `_SERVER_ROLES`."""
-        return self.create_client_context(_SERVER_ROLES[self.role])
+    def create_endpoint_context(self, server_role: str | None = None) -> ssl.SSLContext:
+        """Return the client context for `server_role`, by default the one in `_SERVER_ROLES`."""
+        return self.create_client_context(server_role or _SERVER_ROLES[self.role])
 
     def create_client_context(self, server_role: str = "log") -> ssl.SSLContext:
         """Accept only a server of `server_role`.

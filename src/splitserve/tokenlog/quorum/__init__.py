@@ -1,0 +1,1 @@
+"""The quorum journal: a store whose only leader is its writer. See docs/quorum-journal.md."""

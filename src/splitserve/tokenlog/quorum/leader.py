@@ -1,0 +1,109 @@
+"""The `StoreWriter` of the quorum journal: it runs a `Writer` on the event loop."""
+
+import asyncio
+import secrets
+from collections.abc import Sequence
+
+from splitserve.tokenlog.quorum.links import ChangeNotifier, NodeLinks
+from splitserve.tokenlog.quorum.messages import GetStatus, Heartbeat, NodeStatus, Vote
+from splitserve.tokenlog.quorum.state import Term, estimate_size
+from splitserve.tokenlog.quorum.writer import Writer
+from splitserve.tokenlog.store import LeadershipLostError, Operation, Put
+
+HEARTBEATS_PER_TIMEOUT = 4
+MIN_RESEND_INTERVAL_S = 0.1
+MAX_RESEND_INTERVAL_S = 0.4
+MAX_TRANSACTION_BYTES = 16 * 2**20
+
+
+class QuorumWriter:
+    """Starts an election when it is created. `links` must have a quorum of voters."""
+
+    def __init__(self, links: NodeLinks, timeout_s: float) -> None:
+        term = Term(links.get_term_number() + 1, secrets.randbits(63))
+        self._links = links
+        self._heartbeat = Heartbeat(term, timeout_s)
+        self._core = Writer(term, links.member_count, links.send_message)
+        self._progress = ChangeNotifier()
+        self._has_ended = asyncio.Event()
+        self._send_heartbeat()
+        links.term_listener = self._handle_response
+        for status in links.get_voters():
+            self._handle_response(status.name, status)
+
+    @property
+    def revision(self) -> int:
+        return self._core.committed.revision
+
+    async def commit_transaction(self, operations: Sequence[Operation]) -> int:
+        if (size := estimate_size(operations)) > MAX_TRANSACTION_BYTES:
+            raise ValueError(f"operations have {size} bytes, above {MAX_TRANSACTION_BYTES}")
+        if any(isinstance(operation, Put) and not operation.key for operation in operations):
+            raise ValueError("Put.key must not be empty")
+        self._check_leadership()
+        self._core.propose_operations(operations)
+        await self.wait_for_quorum()
+        return self.revision
+
+    async def wait_for_quorum(self) -> None:
+        """Return once the election or the transaction in flight has completed."""
+        core, interval_s = self._core, MIN_RESEND_INTERVAL_S
+        try:
+            while not core.is_idle:
+                self._check_leadership()
+                if not await self._progress.wait_until(self._is_decided, interval_s):
+                    core.resend_request()
+                    interval_s = min(2 * interval_s, MAX_RESEND_INTERVAL_S)
+        except asyncio.CancelledError:
+            self.resign_leadership()
+            raise
+
+    async def confirm_term(self) -> None:
+        """Return once a quorum has reported, after this call, that it has no later term."""
+
+        def is_confirmed() -> bool:
+            statuses = query.select_responses(NodeStatus)
+            return sum(status.replica.is_voter for status in statuses) >= self._links.quorum_size
+
+        with self._links.open_query() as query:
+            while not (is_confirmed() or self._core.is_deposed):
+                self._links.broadcast_message(GetStatus(query.id))
+                await query.wait_until(is_confirmed, MIN_RESEND_INTERVAL_S)
+        self._check_leadership()
+
+    async def wait_until_deposed(self) -> None:
+        await self._has_ended.wait()
+
+    def resign_leadership(self) -> None:
+        if self._has_ended.is_set():
+            return
+        self._has_ended.set()
+        self._core.is_deposed = True
+        self._timer.cancel()
+        self._links.term_listener = None
+        self._links.broadcast_message(Heartbeat(self._core.term, 0))
+        self._progress.notify_waiters()
+
+    def _is_decided(self) -> bool:
+        return self._core.is_idle or self._core.is_deposed
+
+    def _check_leadership(self) -> None:
+        if self._core.is_deposed:
+            raise LeadershipLostError(f"term {self._core.term.number} of the token log has ended")
+
+    def _handle_response(self, name: str, response: Vote | NodeStatus) -> None:
+        if isinstance(response, Vote):
+            self._core.handle_vote(name, response)
+        elif response.replica.is_voter:
+            self._core.observe_voter(name, response.replica.generation, response.replica.promised)
+        if self._core.is_deposed:
+            self.resign_leadership()
+        elif self._core.is_idle:
+            self._progress.notify_waiters()
+
+    def _send_heartbeat(self) -> None:
+        self._links.broadcast_message(self._heartbeat)
+        interval_s = self._heartbeat.timeout_s / HEARTBEATS_PER_TIMEOUT
+        self._timer: asyncio.TimerHandle = asyncio.get_running_loop().call_later(
+            interval_s, self._send_heartbeat
+        )

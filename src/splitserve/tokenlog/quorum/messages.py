@@ -1,0 +1,159 @@
+"""The quorum journal's messages. All are one-way, and may be lost, repeated or reordered."""
+
+from collections.abc import Callable, Hashable
+
+from splitserve.protocol.message import Message
+from splitserve.tokenlog.quorum.state import DurableState, Entry, Position, Proposal, Term
+from splitserve.tokenlog.store import Item, KeyRange, MemberState
+
+# The destination is a node's name, or the value that was passed as a message's sender.
+SendFunction = Callable[[Hashable, Message], None]
+
+
+class OpenLog(Message):
+    """The first message on a connection. All later ones refer to this log."""
+
+    log_name: str
+    # Only log nodes set these two, so that the receiver can detect differing --members.
+    receiver_name: str | None = None
+    member_names: tuple[str, ...] = ()
+
+
+# From a coordinator to a node.
+
+
+class Prepare(Message):
+    round_id: int
+    term: Term
+
+
+class Accept(Message):
+    round_id: int
+    proposal: Proposal
+
+
+class Commit(Message):
+    """Announces a committed entry. Nodes also send it to each other."""
+
+    position: Position
+
+
+class Heartbeat(Message):
+    term: Term
+    timeout_s: float  # 0 resigns.
+
+
+class GetStatus(Message):
+    query_id: int
+
+
+class Read(Message):
+    query_id: int
+    revision: int
+    ranges: list[KeyRange]
+    digest_only: bool
+
+
+class Follow(Message):
+    """Requests the entries from `revision` on. The node responds once it has applied the first."""
+
+    query_id: int
+    revision: int
+
+
+# From a node to a coordinator.
+
+
+class Vote(Message):
+    """Confirms a `Prepare` or an `Accept`, or refuses it if `promised` is a later term."""
+
+    round_id: int
+    generation: int
+    promised: Term
+    state: DurableState | None = None  # In response to a `Prepare`.
+
+
+class ReplicaStatus(Message):
+    is_voter: bool
+    # Changes when this node or a peer restarts. Votes of one round must not span a change.
+    generation: int
+    promised: Term
+    revision: int
+    state: MemberState
+    detail: str
+
+
+class NodeStatus(Message):
+    query_id: int  # 0 if the node sends it because of a change.
+    name: str
+    member_count: int
+    replica: ReplicaStatus
+    has_live_leader: bool
+    used_bytes: int
+    quota_bytes: int
+    log_names: list[str]
+
+
+class ReadPage(Message):
+    results: list[list[Item]]  # For the first ranges of the `Read`.
+    is_truncated: bool  # Whether the last of those ranges may have more items.
+
+
+class ReadResult(Message):
+    query_id: int
+    digest: int
+    page: ReadPage | None
+
+
+class FollowResult(Message):
+    query_id: int
+    entries: list[Entry]
+
+
+class RevisionUnavailable(Message):
+    query_id: int
+
+
+# Between nodes.
+
+
+class Compare(Message):
+    node_name: str
+    incarnation: int
+
+
+class Report(Message):
+    incarnation: int  # Of the `Compare`.
+    is_voter: bool
+    state: DurableState
+
+
+class FetchEntries(Message):
+    after: Position
+
+
+class Entries(Message):
+    after: Position
+    log_id: int
+    entries: list[Entry]  # Empty if the sender is ahead, but no longer has the next entry.
+
+
+class FetchRows(Message):
+    after: Position | None  # The position of the rows that are already copied.
+    start_key: bytes | None  # None once all rows are copied.
+
+
+class Rows(Message):
+    request: FetchRows
+    entries: list[Entry]
+    # None if more entries follow. Otherwise, the state after `entries`, at which `items` were read.
+    state: DurableState | None
+    digest: int  # Of all rows at `state`.
+    items: list[Item]
+    next_key: bytes | None
+
+
+CoordinatorRequest = Prepare | Accept | Commit | Heartbeat | GetStatus | Read | Follow
+QueryResponse = NodeStatus | ReadResult | FollowResult | RevisionUnavailable
+PeerRequest = Compare | FetchEntries | FetchRows | Commit
+PeerResponse = Report | Entries | Rows

@@ -1,0 +1,280 @@
+"""One node's part in one log. It has no clock and no network, and its disk is a parameter."""
+
+import contextlib
+import logging
+import random
+import sqlite3
+from collections import deque
+from collections.abc import Callable, Hashable, Iterator, Sequence
+
+from splitserve.protocol.message import Message
+from splitserve.tokenlog.quorum import messages
+from splitserve.tokenlog.quorum.catch_up import CatchUp, serve_entries, serve_rows
+from splitserve.tokenlog.quorum.database import Database, Disk, DiskError, classify_errors
+from splitserve.tokenlog.quorum.history import History
+from splitserve.tokenlog.quorum.maintenance import Maintenance
+from splitserve.tokenlog.quorum.reads import serve_query
+from splitserve.tokenlog.quorum.recovery import Recovery, merge_target
+from splitserve.tokenlog.quorum.rows import DamageError
+from splitserve.tokenlog.quorum.state import DurableState, Entry, Position
+from splitserve.tokenlog.store import MemberState
+
+logger = logging.getLogger(__name__)
+
+TICK_INTERVAL_S = 0.1
+GOSSIP_INTERVAL_S = 1.0
+QUERY_TIMEOUT_S = 3.0
+MAX_QUERY_COUNT = 1024
+MAX_BUFFERED_ENTRY_COUNT = 32
+
+
+class Replica:
+    """The caller passes a batch of messages to `handle_message`, and then calls `finish_batch`."""
+
+    def __init__(
+        self,
+        name: str,
+        peer_names: Sequence[str],
+        disk: Disk,
+        send: messages.SendFunction,
+        generator: random.Random,
+        now: float,
+        *,
+        is_trusted: bool,
+        may_create: Callable[[], bool],
+    ) -> None:
+        """A replica that `is_trusted` votes without comparing its data with its peers."""
+        self.maintenance = Maintenance(generator)
+        self._name = name
+        self._peer_names = peer_names
+        self._disk = disk
+        self._send = send
+        self._generator = generator
+        self._may_create = may_create
+        self._generation = generator.getrandbits(63)
+        self._peer_incarnations: dict[str, int] = {}
+        self._recovery: Recovery | None = Recovery(peer_names, generator.getrandbits(63))
+        self._catch_up = CatchUp(peer_names, disk, send)
+        self._history = History()
+        self._committed = Position()  # The latest entry that is known to be committed.
+        self._pending_accept: tuple[Hashable, messages.Accept] | None = None
+        self._buffered_entries: dict[Position, Entry] = {}  # Committed ones, by predecessor.
+        self._unsynced_replies: list[tuple[Hashable, Message]] = []
+        self._queries: deque[tuple[float, Hashable, messages.Read | messages.Follow]] = deque(
+            maxlen=MAX_QUERY_COUNT
+        )
+        self._damage = self._disk_error = ""
+        self._is_backing_off = False
+        self._gossip_at, self._gossiped = 0.0, Position()
+        self._open_database(now)
+        if is_trusted and not self._damage:
+            self._recovery.target = self.state
+
+    @property
+    def state(self) -> DurableState:
+        return self._database.state
+
+    @property
+    def is_voter(self) -> bool:
+        return self._recovery is None and not self._damage
+
+    def get_status(self) -> messages.ReplicaStatus:
+        health: tuple[MemberState, str] = "healthy", ""
+        if self._damage:
+            remedy = "it is copying the log from its peers"
+            if not self._peer_names:
+                remedy = "start it once with --force-new-cluster to keep the intact records"
+            health = "damaged", f"{self._damage}; {remedy}"
+        elif self._recovery:
+            health = "recovering", self._recovery.detail
+        elif self._catch_up.is_copying:
+            health = "lagging", "it is copying the log from its peers"
+        if self._disk_error:
+            health = "disk_error", f"{self._disk_error}; free space in --dir or replace the disk"
+        promised, revision = self.state.promised, self.state.applied.revision
+        return messages.ReplicaStatus(self.is_voter, self._generation, promised, revision, *health)
+
+    def handle_message(self, sender: Hashable, message: Message, now: float) -> None:
+        """`sender` is the peer's name for a `PeerResponse`."""
+        with self._handle_storage_errors():
+            match message:
+                case messages.Prepare() if self.is_voter:
+                    self._database.update_state(promised=max(self.state.promised, message.term))
+                    self._queue_vote(sender, message.round_id, self.state)
+                case messages.Accept() if self.is_voter:
+                    self._handle_accept(sender, message, now)
+                case messages.Commit() if self.is_voter:
+                    self._learn_commit(message.position, now)
+                case messages.Read() | messages.Follow():
+                    self._queries.append((now + QUERY_TIMEOUT_S, sender, message))
+                case _:
+                    self._handle_peer_message(sender, message, now)
+
+    def handle_tick(self, now: float) -> None:
+        self._is_backing_off = False
+        self._history.evict_entries(now)
+        while self._queries and self._queries[0][0] < now:
+            self._queries.popleft()
+        if self._recovery and not self._recovery.target:
+            self._send_to_peers(messages.Compare(self._name, self._recovery.incarnation))
+        elif self.is_voter and (now >= self._gossip_at or self._gossiped != self.state.applied):
+            # Without this, a peer that missed a deletion would keep the text while the log is idle.
+            self._gossip_at, self._gossiped = now + GOSSIP_INTERVAL_S, self.state.applied
+            self._send_to_peers(messages.Commit(self.state.applied))
+        if not self._damage:
+            with self._handle_storage_errors():
+                self.maintenance.run_due_tasks(self._database, now)
+
+    def finish_batch(self, now: float) -> None:
+        """Make the batch's votes durable with one sync, and send them."""
+        with self._handle_storage_errors():
+            if not self._is_backing_off:
+                self._advance_recovery(now)
+                self._vote_on_pending_accept()
+            if self._unsynced_replies and self._database.sync_changes():
+                self._disk_error = ""
+            for destination, reply in self._unsynced_replies:
+                self._send(destination, reply)
+            self._unsynced_replies.clear()
+        with self._handle_copy_errors(now):
+            if not self._damage and self.state.applied.revision >= self._committed.revision:
+                if self._catch_up.is_copying:
+                    self._catch_up.cancel_copy(now)
+            elif not self._is_backing_off:
+                self._catch_up.request_data(self.state.applied, bool(self._damage), now)
+
+    def serve_next_query(self) -> bool:
+        """Answer at most one query, so that votes can go between two. Return False if none can."""
+        if not self.is_voter:
+            return False
+        for index, (_, sender, query) in enumerate(self._queries):
+            if query.revision <= self.state.applied.revision:
+                del self._queries[index]
+                with self._handle_storage_errors():
+                    self._send(sender, serve_query(query, self._database, self._history))
+                return True
+        return False
+
+    def _open_database(self, now: float) -> None:
+        try:
+            with classify_errors():
+                self._database = self._disk.open_database()
+        except DamageError as error:  # The node counts as empty, and keeps the file until repaired.
+            self._database, self._damage = Database(sqlite3.connect(":memory:")), str(error)
+        with self._handle_storage_errors():
+            self._history.restore_entries(self._database.read_entries(), self.state.applied, now)
+
+    def _handle_accept(self, sender: Hashable, accept: messages.Accept, now: float) -> None:
+        self._learn_commit(accept.proposal.entry.previous, now)
+        self._pending_accept = sender, accept
+        self._vote_on_pending_accept()
+
+    def _vote_on_pending_accept(self) -> None:
+        if not self._pending_accept or not self.is_voter:
+            return
+        sender, accept = self._pending_accept
+        proposal, entry = accept.proposal, accept.proposal.entry
+        if proposal.term >= self.state.promised:  # Otherwise, the vote is a refusal.
+            if entry.previous == self.state.applied:
+                self._database.update_state(promised=proposal.term, accepted=proposal)
+            elif entry.position == self.state.applied:
+                self._database.update_state(promised=proposal.term)
+            else:
+                return  # A vote asserts that this node has every earlier entry.
+        self._pending_accept = None
+        self._queue_vote(sender, accept.round_id, None)
+
+    def _queue_vote(self, destination: Hashable, round_id: int, state: DurableState | None) -> None:
+        vote = messages.Vote(round_id, self._generation, self.state.promised, state)
+        self._unsynced_replies.append((destination, vote))
+
+    def _learn_commit(self, position: Position, now: float) -> None:
+        if position.revision > self._committed.revision:
+            self._committed = position
+        if self.state.accepted and self.state.accepted.entry.position == position:
+            self._apply_entries([self.state.accepted.entry], now)
+        elif self._pending_accept:
+            # Fetched entries are a round trip old. These bridge the gap to the leader's next one.
+            entry = self._pending_accept[1].proposal.entry
+            if entry.position == position:
+                self._pending_accept = None
+                self._buffered_entries[entry.previous] = entry
+                if len(self._buffered_entries) > MAX_BUFFERED_ENTRY_COUNT:
+                    del self._buffered_entries[next(iter(self._buffered_entries))]
+
+    def _apply_entries(self, entries: Sequence[Entry], now: float) -> None:
+        """No sync is needed, because a quorum has stored each of the committed `entries`."""
+        successors = self._buffered_entries | {entry.previous: entry for entry in entries}
+        while not self._damage and (entry := successors.get(self.state.applied)):
+            self._history.add_entry(entry, self._database.apply_entry(entry), now)
+            self._database.store_entry(entry)
+            self._buffered_entries.pop(entry.previous, None)
+
+    def _handle_peer_message(self, sender: Hashable, message: Message, now: float) -> None:
+        match message:
+            case messages.Compare():
+                if self._peer_incarnations.get(message.node_name) != message.incarnation:
+                    self._peer_incarnations[message.node_name] = message.incarnation
+                    self._generation = self._generator.getrandbits(63)
+                report = messages.Report(message.incarnation, self._recovery is None, self.state)
+                self._unsynced_replies.append((sender, report))
+            case messages.Report() if self._recovery:
+                self._recovery.add_report(str(sender), message)
+            case messages.FetchEntries():
+                if entries := serve_entries(message, self._database, self._history):
+                    self._send(sender, entries)
+            case messages.FetchRows():  # A damaged node still serves its intact pages.
+                if rows := serve_rows(message, self._database, self._history):
+                    self._send(sender, rows)
+            case messages.Entries() if self.state.is_same_log(message.log_id):
+                self._apply_entries(message.entries, now)
+                if not message.entries:
+                    self._catch_up.record_refusal(str(sender), message.after)
+            case messages.Rows():
+                with self._handle_copy_errors(now):
+                    if self._catch_up.add_rows(message, self.state, now):
+                        self._database, self._history = self._disk.install_copy(), History()
+                        self._damage = self._disk_error = ""
+
+    def _advance_recovery(self, now: float) -> None:
+        if not self._recovery:
+            return
+        if not self._recovery.target:
+            self._recovery.choose_target(self.state, self._may_create())
+        if (target := self._recovery.target) and not self._damage:
+            self._learn_commit(target.applied, now)
+            if state := merge_target(self.state, target):
+                self._database.state = state
+                self._database.sync_changes()
+                self._recovery = None
+
+    def _send_to_peers(self, message: Message) -> None:
+        for name in self._peer_names:
+            self._send(name, message)
+
+    @contextlib.contextmanager
+    def _handle_storage_errors(self) -> Iterator[None]:
+        """Return to the synced state, on which every vote that was sent rests."""
+        try:
+            with classify_errors():
+                yield
+        except (DamageError, DiskError) as error:
+            self._unsynced_replies.clear()
+            self._database.discard_changes()
+            self._history.discard_entries(self.state.applied.revision)
+            if isinstance(error, DamageError):
+                self._damage = self._damage or str(error)
+            else:
+                self._disk_error, self._is_backing_off = str(error), True
+                self._disk.release_reserve()
+
+    @contextlib.contextmanager
+    def _handle_copy_errors(self, now: float) -> Iterator[None]:
+        try:
+            with classify_errors():
+                yield
+        except (DamageError, DiskError) as error:
+            logger.warning("the copy of the log failed, and will restart: %s", error)
+            self._catch_up.cancel_copy(now)
+            if isinstance(error, DiskError):
+                self._disk_error = str(error)
