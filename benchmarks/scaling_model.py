@@ -20,7 +20,7 @@ from splitserve.coordinator.core import CoordinatorCore
 from splitserve.coordinator.gateway_server import GatewayServer
 from splitserve.coordinator.server import ANNOUNCEMENT_INTERVAL_S
 from splitserve.protocol.session import Announcement
-from splitserve.scheduler.core import GroupCore
+from splitserve.scheduler.core import SchedulerCore
 from splitserve.settings import Settings
 from splitserve.tokenlog import log as token_log
 from splitserve.tokenlog.catalog import Catalog
@@ -162,7 +162,7 @@ def run_model(group_counts: list[int]):
     charge_calls("main core", CoordinatorCore)
     charge_calls("main announcements", GatewayServer, "send_announcement")
     charge_calls("main log writer", CountingLog, "write_entries")
-    charge_calls("groups", GroupCore)
+    charge_calls("groups", SchedulerCore)
     charge_calls("workers", WorkerCore)
     for group_count in group_counts:
         print(f"{group_count} groups", flush=True)

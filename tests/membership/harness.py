@@ -12,7 +12,7 @@ from splitserve.membership.cluster_state import (
 )
 from splitserve.membership.membership import Membership
 from splitserve.placement.planner import ShardSize, WorkerMemory, plan_placement
-from splitserve.placement.topology import Topology
+from splitserve.placement.topology import ReplicaId, Topology
 from splitserve.protocol.scheduler import (
     GroupStatus,
     Health,
@@ -153,7 +153,7 @@ class Cluster:
                 )
 
     def _send_reports(self):
-        statuses = {worker_id: self._describe_replica(worker_id) for worker_id in self._roles}
+        statuses = {ReplicaId(i): self._describe_replica(i) for i in self._roles}
         for index, change_count in list(self._change_counts.items()):
             self.send_event(
                 events.GroupReported(index, GroupStatus(change_count, replicas=statuses))

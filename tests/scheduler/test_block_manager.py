@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from splitserve.placement.topology import ReplicaId
 from splitserve.protocol.session import SessionRequest
 from splitserve.scheduler.kv.block_manager import BlockManager
 from splitserve.scheduler.kv.identity import GenerationCounter
@@ -26,7 +27,7 @@ def create_sequence(tokens, tenant="a", max_tokens=1):
 class Pool:
     def __init__(self, block_count=8, term=1, model="model", min_valid=0):
         self.inventory = KvInventory(block_count, BLOCK_SIZE)
-        self.inventory.reset_worker(0)
+        self.inventory.reset_replica(ReplicaId(0))
         self.blocks = BlockManager(self.inventory, GenerationCounter(term, 0, min_valid), model)
 
     def match_tokens(self, tokens, tenant="a"):
@@ -35,7 +36,7 @@ class Pool:
     def start_sequence(self, sequence):
         copy = self.blocks.allocate_sequence(sequence, self.blocks.index.match_prefix(sequence))
         for block in sequence.blocks:
-            self.inventory.get_lengths(0)[block.header.block] = len(block.tokens)
+            self.inventory.get_lengths(ReplicaId(0))[block.header.block] = len(block.tokens)
         return copy
 
     def cache_tokens(self, tokens):

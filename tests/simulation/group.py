@@ -8,7 +8,8 @@ from splitserve.clock import TICK_INTERVAL_S
 from splitserve.protocol.scheduler import GroupOutput, RemoveReplica, UpdateReplica, WorkerDefect
 from splitserve.protocol.worker import Step, StepResult
 from splitserve.rpc.frame import Envelope
-from splitserve.scheduler.core import GroupCore
+from splitserve.scheduler import interface as events
+from splitserve.scheduler.core import SchedulerCore
 from splitserve.scheduler.kv.identity import GENERATION_OFFSET_BITS
 from tests.simulation.engine import Process, check_promise
 from tests.simulation.worker import alter_message
@@ -38,7 +39,7 @@ class SimulatedGroup(Process):
     def __init__(self, parent, start):
         super().__init__(parent.engine, parent.name)
         self.index = start.index
-        self.core = GroupCore(start, self.draw_generation_offset(), self, self.engine.now)
+        self.core = SchedulerCore(start, self.draw_generation_offset(), self.engine.now)
         self._parent = parent
         self._world = parent.world
         self._attachments = {}
@@ -47,11 +48,23 @@ class SimulatedGroup(Process):
         self._join_epochs = {}
         self._routes = {}  # By step id.
         self._unreported_hops = set()  # The worker ids and step epochs behind the next output.
-        self.call_repeatedly(TICK_INTERVAL_S, lambda: self.core.handle_tick(self.engine.now))
+        self.call_repeatedly(TICK_INTERVAL_S, lambda: self.dispatch_event(events.Tick()))
         self.call_repeatedly(0.1, self._open_connections)
 
     def draw_generation_offset(self):
         return random.Random(self.engine.now).getrandbits(GENERATION_OFFSET_BITS)
+
+    def dispatch_event(self, event):
+        for effect in self.core.handle_event(event, self.engine.now):
+            match effect:
+                case events.SendToWorker(worker_id, message):
+                    self.send_to_worker(worker_id, message)
+                case events.SendToCoordinator(message):
+                    self.send_to_coordinator(message)
+                case events.ConnectWorker(worker_id, address, attachment):
+                    self.connect_worker(worker_id, address, attachment)
+                case events.ReleaseWorker(worker_id):
+                    self.release_worker(worker_id)
 
     def receive_commands(self, batch):
         for command in batch.commands:
@@ -59,13 +72,13 @@ class SimulatedGroup(Process):
                 self._join_epochs[command.worker_id] = command.join_epoch
             elif isinstance(command, RemoveReplica) and command.is_fenced:
                 self._join_epochs.pop(command.worker_id, None)
-        self.core.handle_commands(batch, self.engine.now)
+        self.dispatch_event(batch)
 
     def handle_reset(self, connection):
         worker_id = connection.worker.worker_id
         if self._connections.get(worker_id) is connection:
             del self._connections[worker_id]
-            self.core.handle_disconnection(worker_id, "connection reset", self.engine.now)
+            self.dispatch_event(events.WorkerDisconnected(worker_id, "connection reset"))
 
     def receive_worker_message(self, connection, message, origin):
         worker_id = connection.worker.worker_id
@@ -78,12 +91,12 @@ class SimulatedGroup(Process):
         elif self._connections.get(worker_id) is not connection:
             return
         envelope = Envelope(origin.epoch, origin.incarnation, 0, message)
-        output = self.core._output
+        output = self.core.assignments.output
         token_count = len(output.token_ids)
-        self.core.handle_worker_message(worker_id, envelope, self.engine.now)
+        self.dispatch_event(events.WorkerMessage(worker_id, envelope))
         if len(output.token_ids) > token_count:
             check_promise(not is_fenced, "P4: a token came through a fenced worker")
-            if output is self.core._output:
+            if output is self.core.assignments.output:
                 self._unreported_hops |= hops
 
     def _is_fenced(self, worker_id, epoch):
@@ -103,7 +116,7 @@ class SimulatedGroup(Process):
                     worker.connection.reset()
                 worker.connection = SchedulerConnection(self, worker, attachment)
                 self._connections[worker_id] = worker.connection
-                self.core.handle_connection(worker_id, self.engine.now)
+                self.dispatch_event(events.WorkerConnected(worker_id))
 
     # The core's effects
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from splitserve.placement.replication import Replication
 from splitserve.scheduler import scheduler
-from splitserve.scheduler.batching.pipeline import Pipeline
+from splitserve.scheduler.steps import ScheduledStep
 from splitserve.worker.execution.chained_steps import ChainedSteps
 from tests.simulation import client, scenarios
 from tests.simulation.world import World
@@ -33,7 +33,7 @@ def test_steps_start_from_direct_results_unless_the_link_is_cut(monkeypatch, is_
 
 
 class DeepWorld(World):
-    """Has enough sessions and steps in flight for several results to be anticipated."""
+    """Has enough sessions and steps in flight to schedule several results ahead."""
 
     def __init__(self, *arguments):
         super().__init__(*arguments, group_counts=(1,), scale=5)
@@ -41,8 +41,8 @@ class DeepWorld(World):
 
 @pytest.mark.parametrize("replication", [Replication.STREAM, Replication.MIRROR])
 def test_promises_hold_while_several_steps_are_chained(monkeypatch, replication):
-    def record_sources(self, step):
-        chained = chain_step(self, step)
+    def record_sources(self, sources):
+        chained = chain_step(self, sources)
         source_counts.add(len(chained.sources))
         return chained
 
@@ -51,10 +51,10 @@ def test_promises_hold_while_several_steps_are_chained(monkeypatch, replication)
 
     source_counts, chain_step, choose_any_sampling = (
         set(),
-        Pipeline.chain_step,
+        ScheduledStep.chain_to_sources,
         client.choose_sampling,
     )
-    monkeypatch.setattr(Pipeline, "chain_step", record_sources)
+    monkeypatch.setattr(ScheduledStep, "chain_to_sources", record_sources)
     monkeypatch.setattr(client, "choose_sampling", choose_sampling)
     monkeypatch.setattr(scenarios, "World", DeepWorld)
     monkeypatch.setattr(scheduler, "LOOKAHEAD_S", 1.0)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from splitserve.placement.replication import Replication
 from splitserve.protocol.session import OpenSession, SessionRequest
-from splitserve.scheduler.batching.pipeline import Pipeline
+from splitserve.scheduler.steps import ScheduledStep
 from splitserve.tensor.sampling import SamplingParams
 from splitserve.worker.execution import constraints
 from splitserve.worker.execution.chained_steps import ChainedSteps
@@ -64,13 +64,13 @@ def test_chained_step_that_runs_twice_gives_no_wrong_token(monkeypatch):
 
 
 def test_constrained_rows_are_chained(monkeypatch):
-    def record_rows(self, step):
-        chained = chain_step(self, step)
+    def record_rows(self, sources):
+        chained = chain_step(self, sources)
         row_counts.extend(map(len, chained.sources.values()))
         return chained
 
-    row_counts, chain_step = [], Pipeline.chain_step
-    monkeypatch.setattr(Pipeline, "chain_step", record_rows)
+    row_counts, chain_step = [], ScheduledStep.chain_to_sources
+    monkeypatch.setattr(ScheduledStep, "chain_to_sources", record_rows)
     monkeypatch.setattr(worker, "MASK_DURATIONS_S", (0.0005,))
     world = World(0, Replication.STREAM, (1,), (1,))
     requests = open_sessions(world, ["first"])

@@ -9,6 +9,7 @@ from splitserve.coordinator.interface import Tick
 from splitserve.membership.epochs import Epochs
 from splitserve.placement.replication import Replication
 from splitserve.scheduler.scheduler import Scheduler
+from splitserve.scheduler.steps import SENT_STATES
 from tests.simulation.engine import ViolationError
 from tests.simulation.world import World
 
@@ -35,11 +36,10 @@ def test_no_token_comes_through_a_fenced_worker(seed):
 
 def remove_route_fencing(monkeypatch):
     def abandon_worker_and_keep_steps(self, worker_id):
-        steps, self.steps = self.steps, {}
-        abandon_worker(self, worker_id)
-        self.steps = steps
+        steps = self._steps.list_worker_steps(worker_id)
+        self.abandon_steps(step for step in steps if step.state not in SENT_STATES)
+        self._cursors.detach_worker(worker_id)
 
-    abandon_worker = Scheduler.abandon_worker
     monkeypatch.setattr(Scheduler, "abandon_worker", abandon_worker_and_keep_steps)
 
 

@@ -73,10 +73,10 @@ def test_accepted_tokens_leave_a_group_before_it_confirms_a_fence():
     world = create_world(2)
     _, index = start_session(world)
     group, messages = world.leader.groups[index], []
-    while not group.core._output.token_ids:
+    while not group.core.assignments.output.token_ids:
         world.engine.run_for(0.0001)
     group.send_to_coordinator = messages.append
-    group.core.handle_commands(CommandBatch([RemoveReplica(0, is_fenced=True)]), world.engine.now)
+    group.dispatch_event(CommandBatch([RemoveReplica(0, is_fenced=True)]))
     assert any(isinstance(message, GroupOutput) and message.token_ids for message in messages)
 
 

@@ -62,7 +62,7 @@ def test_popular_document_spreads_over_the_groups_and_is_computed_once_in_each(w
     for channel in range(45):  # Without sharing, a group has room for six.
         open_session(gateway, channel, [*document, channel % VOCAB_SIZE])
     world.engine.run_for(0.1)
-    counts = [len(group.scheduler.cursors) for group in world.list_groups()]
+    counts = [len(group.cursors.sequences) for group in world.list_groups()]
     assert sum(counts) == 45
     assert max(counts) - min(counts) <= 6
     world.engine.run_for(3)
@@ -75,7 +75,7 @@ def test_sessions_leave_a_group_that_lost_a_shard(world):
     for channel in range(6):
         gateway.open_session(channel)
     world.engine.run_for(0.15)
-    assert world.list_groups()[0].scheduler.cursors
+    assert world.list_groups()[0].cursors.sequences
     for worker_id in (0, world.shard_count):
         world.kill_worker(worker_id, downtime_s=100)
     sessions = world.log.sessions.values()

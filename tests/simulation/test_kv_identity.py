@@ -99,7 +99,7 @@ def run_takeover_after_defect(seed):
 
 @pytest.mark.parametrize("seed", SCRIPTED_SEEDS)
 def test_invalidated_kv_is_not_adopted_after_a_takeover(seed):
-    assert run_takeover_after_defect(seed).list_groups()[0].blocks.generations.min_valid
+    assert run_takeover_after_defect(seed).list_groups()[0].kv.min_valid_generation
 
 
 def test_takeover_fails_without_the_minimum_generation(monkeypatch):

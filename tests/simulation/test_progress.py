@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from splitserve.placement.replication import Replication
 from splitserve.protocol.session import OpenSession, Refused, SessionSnapshot, Unsubscribe
 from splitserve.protocol.worker import RejectionCode, Step, StepRejected
-from splitserve.scheduler.group import NO_PROGRESS_OUTAGE
+from splitserve.scheduler.health.progress import NO_PROGRESS_OUTAGE
 from splitserve.scheduler.sequence import Sequence
 from splitserve.tensor.device import DeviceError
 from splitserve.tensor.sampling import HEADER_BYTES, SamplingParams

@@ -14,9 +14,10 @@ from splitserve.protocol.validation import (
     validate_logprobs,
 )
 from splitserve.scheduler.sequence import Output, Sequence
-from splitserve.scheduler.verifier import Outcome, compare_output
+from splitserve.scheduler.verifier import Verdict, Verifier
 from splitserve.tensor.sampling import SamplingParams
 from splitserve.worker.execution import sampling_records
+from tests.scheduler.harness import create_route
 from tests.simulation.model import generate_reference
 from tests.simulation.test_scripted_faults import RecordingGateway
 from tests.simulation.world import World
@@ -49,19 +50,20 @@ def test_only_a_lost_record_costs_a_retry(monkeypatch, replication, is_cached):
 
 
 def test_verifier_finds_the_worker_with_wrong_logprobs():
-    sequence, defects = Sequence(1, create_request(top_logprobs=0)), {}
-    for logprobs, expected in ((b"bad!", Outcome.DISPUTED), (b"good", Outcome.AGREED)):
-        compare_output(sequence, Output(5, 0, (0, 1), (8, 9), b"good"), 2, defects)
-        output = Output(5, 1, (2, 3), (8, 9), logprobs)
-        assert compare_output(sequence, output, 2, defects)[0] is expected
-    assert list(defects) == [3]
+    sequence, verifier = Sequence(1, create_request(top_logprobs=0)), Verifier(route_count=2)
+    correct = Output(5, 0, create_route(0, 1), (8, 9), b"good")
+    for logprobs, expected in ((b"bad!", Verdict.MISMATCH), (b"good", correct)):
+        verifier.add_output(sequence, correct)
+        output = Output(5, 1, create_route(2, 3), (8, 9), logprobs)
+        assert verifier.add_output(sequence, output) is expected
+    assert list(verifier.take_defects()) == [3]
 
 
 @pytest.mark.parametrize("token_id", [16, -1])
 def test_alternative_outside_the_vocabulary_is_invalid(token_id):
-    validate_logprobs(struct.pack("<ffif", -1, -1, 15, -1), [4, 12], LIMITS)
+    validate_logprobs(struct.pack("<fif", -1, 15, -1), LIMITS.vocab_size)
     with pytest.raises(InvalidMessageError, match="token id"):
-        validate_logprobs(struct.pack("<ffif", -1, -1, token_id, -1), [4, 12], LIMITS)
+        validate_logprobs(struct.pack("<fif", -1, token_id, -1), LIMITS.vocab_size)
 
 
 @pytest.mark.parametrize(

@@ -18,6 +18,7 @@ from splitserve.protocol.session import (
     Unsubscribe,
 )
 from splitserve.protocol.worker import DropBlocks
+from splitserve.scheduler.steps import SENT_STATES, filter_steps
 from splitserve.tensor.sampling import SamplingParams
 from splitserve.tokenlog.entries import SessionOpened
 from tests.simulation.coordinator import SimulatedCoordinator
@@ -96,10 +97,10 @@ def test_sessions_resume_one_after_another_when_all_kv_of_a_shard_is_lost():
     world.kill_worker(0, downtime_s=0.5)
     world.engine.run_for(0.4)
     gateway.token_times.clear()
-    scheduler = world.list_groups()[0].scheduler
+    steps = world.list_groups()[0].steps
     for _ in range(2000):
         world.engine.run_for(0.001)
-        assert len(scheduler.steps) <= world.settings.pipeline_depth
+        assert len(filter_steps(steps.get_steps(), *SENT_STATES)) <= world.settings.pipeline_depth
         assert world.leader.core.get_status().state != "healthy" or len(gateway.token_times) >= 2
     gaps_s = [end - start for start, end in itertools.pairwise(gateway.token_times.values())]
     assert len(gaps_s) == 2

@@ -80,7 +80,7 @@ class World:
         self.leader.call_later(0, self.leader.dispatch_event, GatewayMessage(0, change))
 
     def list_groups(self):
-        return [process.core.group for process in self.leader.groups.values()]
+        return [process.core for process in self.leader.groups.values()]
 
     def wait_until(self, condition, description, timeout_s=60):
         deadline = self.engine.now + timeout_s
@@ -100,7 +100,7 @@ class World:
         core = self.leader.core
         self.wait_until(lambda: not core.sessions.admission.running, "a sequence was leaked")
         self.engine.run_for(0.1)
-        counts = {group.blocks.available_count for group in self.list_groups()}
+        counts = {group.kv.blocks.available_count for group in self.list_groups()}
         counts |= {g.capacity.free_block_count for g in core.sessions.groups.values()}
         check_promise(counts == {self.placement.block_count}, "blocks were leaked")
         self.leader.dispatch_event(SessionsExpired(list(self.log.sessions)))

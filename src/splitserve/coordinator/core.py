@@ -1,6 +1,6 @@
 """One term of a coordinator, without I/O: events and the time go in, effects come out.
 
-It owns the sessions, the log and the membership. Each group's steps run in a `GroupCore`.
+It owns the sessions, the log and the membership. Each group's steps run in a `SchedulerCore`.
 """
 
 from functools import partial

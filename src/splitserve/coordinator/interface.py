@@ -79,7 +79,7 @@ Event = (
 
 @dataclass(slots=True)
 class StartScheduler:
-    """Run a `GroupCore` in its own process."""
+    """Run a `SchedulerCore` in its own process."""
 
     start: StartGroup
 

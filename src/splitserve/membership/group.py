@@ -44,7 +44,7 @@ class Group:
         worker_id = replica.worker.worker_id
         if self.applied_change_count < self._removal_counts.get(worker_id, 0):
             return ReplicaStatus()
-        return self._status.replicas.get(worker_id) or ReplicaStatus()
+        return self._status.replicas.get(replica.replica_id) or ReplicaStatus()
 
     # Redundancy
 
@@ -132,7 +132,7 @@ class Group:
             return
         worker, record = replica.worker, replica.worker.record
         update = UpdateReplica(
-            worker.worker_id,
+            replica.replica_id,
             record.name,
             record.address,
             replica.slot,

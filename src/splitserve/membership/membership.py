@@ -497,7 +497,7 @@ class Membership:
         group.configure_replicas(next(self._configuration_versions), self.epochs.committed)
 
     def _start_missing_groups(self, epoch: int) -> None:
-        streams_kv = self._settings.replication.streams_kv
+        streams_kv = self._settings.replication.policy.streams_kv
         for index in self.record.list_groups():
             if index not in self._groups:
                 self._groups[index] = Group(index, self._term, self._effects, streams_kv=streams_kv)

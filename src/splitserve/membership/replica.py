@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from splitserve.clock import Clock
 from splitserve.membership.events import KvPoolReady
 from splitserve.membership.worker import Worker
-from splitserve.placement.topology import Slot
+from splitserve.placement.topology import ReplicaId, Slot
 from splitserve.protocol.scheduler import Health, ReplicaStatus
 from splitserve.protocol.worker import Configure
 
@@ -25,6 +25,7 @@ class Replica:
     """Tracks provisioning and progress. The group's scheduler judges health and KV."""
 
     def __init__(self, worker: Worker, slot: Slot, clock: Clock) -> None:
+        self.replica_id = ReplicaId(worker.worker_id)  # A worker has one slot.
         self.worker = worker
         self.slot = slot
         self.state = ReplicaState.PENDING

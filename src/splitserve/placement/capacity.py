@@ -46,9 +46,10 @@ class Capacity:
         """Return the bytes per second that decoding sends."""
         replication_factor = self.placement.topology.replication_factor
         token_rate = self.running_sessions_per_group * self.tokens_per_second
-        if not self.replication.is_mirrored and self.replication != Replication.STANDBY:
+        policy = self.replication.policy
+        if policy.divides_sequences:
             token_rate /= replication_factor
-        kv_receiver_count = replication_factor - 1 if self.replication.streams_kv else 0
+        kv_receiver_count = replication_factor - 1 if policy.streams_kv else 0
         kv_token_bytes = shard.block_bytes / self.placement.block_size
         return token_rate * (self.activation_bytes + kv_receiver_count * kv_token_bytes)
 
@@ -56,9 +57,6 @@ class Capacity:
         """Return the transfer time in the bandwidth that decoding leaves, or infinity."""
         free_rate = self.link_bytes_per_second - self.estimate_link_load(shard)
         byte_count = 0 if has_weights else shard.weight_bytes
-        if (
-            self.placement.topology.replication_factor > 1
-            and self.replication != Replication.REPLAY
-        ):
+        if self.placement.topology.replication_factor > 1 and self.replication.policy.repairs_kv:
             byte_count += self.get_kv_bytes(shard, self.running_sessions_per_group)
         return byte_count / free_rate if free_rate > 0 else math.inf

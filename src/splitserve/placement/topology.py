@@ -31,3 +31,20 @@ class Slot(NamedTuple):
     group: int
     shard: int
     replica_index: int
+
+
+class ReplicaId(NamedTuple):
+    """Names one replica: a range of layers, with its weights and KV, on one worker.
+
+    It says nothing of the layers or the slot, so it stays the same when those change.
+    """
+
+    worker_id: int
+    local_id: int = 0  # Distinguishes the replicas of one worker.
+
+
+Route = tuple[ReplicaId, ...]  # One replica per pipeline stage. Several may share a worker.
+
+
+def get_worker_ids(route: Route) -> tuple[int, ...]:
+    return tuple(replica_id.worker_id for replica_id in route)

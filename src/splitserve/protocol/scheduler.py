@@ -11,7 +11,7 @@ from enum import IntEnum
 import msgspec
 
 from splitserve.placement.planner import Placement
-from splitserve.placement.topology import Slot
+from splitserve.placement.topology import ReplicaId, Slot
 from splitserve.protocol.message import Message
 from splitserve.protocol.session import FinishReason, SessionRequest, WorkerState
 from splitserve.protocol.worker import AttachScheduler, Configure
@@ -21,7 +21,7 @@ from splitserve.settings import Settings
 
 
 class StartGroup(Message):
-    """The first message. A process serves one group for one term."""
+    """Make a process the scheduler of one group for one term. It is the first message."""
 
     index: int
     epoch: int  # Seeds the block generations, so it differs from that of every earlier start.
@@ -39,10 +39,10 @@ class RenewLease(Message):
 
 
 class UpdateReplica(Message):
-    """Connect to a member that has its KV pool, or change its role."""
+    """Add a replica that has its KV pool, or change its role."""
 
-    worker_id: int
-    name: str
+    replica_id: ReplicaId
+    name: str  # Of its worker.
     address: str
     slot: Slot
     join_epoch: int
@@ -51,8 +51,14 @@ class UpdateReplica(Message):
     has_weights: bool
     is_draining: bool
 
+    @property
+    def worker_id(self) -> int:
+        return self.replica_id.worker_id
+
 
 class RemoveReplica(Message):
+    """Stop using a worker, with all of its replicas."""
+
     worker_id: int
     is_fenced: bool  # Otherwise it is disconnected, and the group remembers what KV it holds.
 
@@ -88,7 +94,7 @@ class ProcessReady(Message):
 
 
 class BlocksAdopted(Message):
-    """Sent once. Sequences may start from then on."""
+    """The scheduler knows the blocks of earlier terms, so sequences may start. Sent once."""
 
     chain_lengths: dict[int, int]  # By tag: the blocks up to the session's last one.
 
@@ -127,13 +133,13 @@ class WorkerDefect(Message):
 
 class Health(IntEnum):
     HEALTHY = 0
-    SUSPECT = 1  # Avoided wherever another copy is up to date.
+    SUSPECT = 1  # Avoided wherever another replica is up to date.
     STALLED = 2  # Avoided even if that means recomputing part of a block.
     DOWN = 3  # Not routed to.
 
 
 class ReplicaStatus(msgspec.Struct, array_like=True, gc=False):
-    """The defaults describe a member that its group has not heard from."""
+    """A scheduler's view of one replica. The defaults describe one that has not answered yet."""
 
     state: WorkerState = "loading"
     detail: str = ""
@@ -147,12 +153,12 @@ class ReplicaStatus(msgspec.Struct, array_like=True, gc=False):
 
 
 class GroupStatus(Message):
-    """Sent every 100 ms, and after each change of the routes."""
+    """A group's health and load. Sent every 100 ms, and after each change of the routes."""
 
     change_count: int = 0  # The `ReplicaChange` messages that it reflects.
     outage: str | None = "the group has not started yet"
     degradations: list[str] = []
-    replicas: dict[int, ReplicaStatus] = {}
+    replicas: dict[ReplicaId, ReplicaStatus] = {}
     counters: dict[str, int] = {}
     prefill_token_count: int = 0  # Still to be computed.
     step_count: int = 0  # These two are sums over the devices.

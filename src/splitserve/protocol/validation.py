@@ -1,6 +1,5 @@
 """Checks well-formed messages for impossible contents, before they change any state."""
 
-from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -61,16 +60,13 @@ def validate_worker_event(
         raise InvalidMessageError(f"a block is outside the pool of {block_count} blocks")
 
 
-def validate_logprobs(data: bytes, sizes: Iterable[int], limits: ModelLimits) -> None:
-    """Check the ids of the alternatives. `sizes` has the byte count of each token in `data`."""
-    if len(data) % 4:
+def validate_logprobs(logprobs: bytes, vocab_size: int) -> None:
+    """Check the ids of the alternatives in the log probabilities of one token."""
+    if len(logprobs) % 4:
         raise InvalidMessageError("logprobs is truncated")
-    offset = 0
-    for size in sizes:
-        token_ids = memoryview(data[offset : offset + size]).cast("I")[1::2]
-        if max(token_ids, default=0) >= limits.vocab_size:
-            raise InvalidMessageError(f"logprobs has a token id of {limits.vocab_size} or more")
-        offset += size
+    token_ids = memoryview(logprobs).cast("I")[1::2]
+    if max(token_ids, default=0) >= vocab_size:
+        raise InvalidMessageError(f"logprobs has a token id of {vocab_size} or more")
 
 
 def _find_invalid_sampling_field(sampling: SamplingParams, vocab_size: int) -> str | None:

@@ -1,212 +1,386 @@
-"""One group's process, without I/O: it drives a `ReplicaGroup` and reports to the coordinator.
+"""One group's scheduler, without I/O: events and the time go in, effects come out.
 
-A step's result leads to the next step here. The coordinator gets the tokens in batches.
+A step's result leads to the next step here. The coordinator gets the tokens in batches. Groups
+share no state with each other.
 """
 
 import logging
+from collections import Counter
 
 from splitserve.clock import Clock, IntervalTimer
 from splitserve.protocol import scheduler as messages
-from splitserve.protocol.validation import ModelLimits, validate_logprobs, validate_worker_event
-from splitserve.protocol.worker import Report, StepRejected, StepResult
+from splitserve.protocol.validation import ModelLimits, validate_worker_event
+from splitserve.protocol.worker import RejectionCode, Report, StepRejected, StepResult
 from splitserve.rpc.frame import Envelope
-from splitserve.scheduler.group import ReplicaGroup
-from splitserve.scheduler.interface import GroupEffects
-from splitserve.scheduler.kv.prefix_index import PrefixMatch
-from splitserve.scheduler.members import GroupMembers
+from splitserve.scheduler import interface as events
+from splitserve.scheduler.assignments import AssignmentTable
+from splitserve.scheduler.batching.depth import PipelineDepth
+from splitserve.scheduler.batching.step_builder import StepBuilder
+from splitserve.scheduler.cursors import CursorTable
+from splitserve.scheduler.health.estimators import HealthState
+from splitserve.scheduler.health.failure_detector import FailureDetector
+from splitserve.scheduler.health.isolation import IsolationTable
+from splitserve.scheduler.health.probes import ProbeTable
+from splitserve.scheduler.health.progress import ProgressMonitor
+from splitserve.scheduler.kv.inventory import KvInventory
+from splitserve.scheduler.kv.manager import KvManager
+from splitserve.scheduler.kv.repair import SCAN_INTERVAL_S, KvRepair
+from splitserve.scheduler.replicas import ReplicaTable
+from splitserve.scheduler.scheduler import Scheduler
 from splitserve.scheduler.sequence import Sequence
-from splitserve.scheduler.status import describe_group
-from splitserve.scheduler.verifier import Outcome
+from splitserve.scheduler.status import StatusBuilder
+from splitserve.scheduler.steps import ScheduledStep, StepTable
+from splitserve.scheduler.verifier import OutputPolicy, Verifier
+from splitserve.scheduler.workers import WorkerTable
 
 logger = logging.getLogger(__name__)
 
 STATUS_INTERVAL_S = 0.1
-OUTPUTS_PER_SECOND = 600  # From all groups together: each message wakes the coordinator.
+# After a disconnection, long enough for fresh reports, which save recomputing tokens.
+REROUTE_DELAY_S = 0.004
+STEP_FAILURE_CODES = (RejectionCode.INVALID_STEP, RejectionCode.DEVICE_ERROR)
 
 
-class GroupCore:
+class SchedulerCore:
+    """Routes each event to the parts that own the state, and collects their effects.
+
+    `generation_offset` has `GENERATION_OFFSET_BITS` random bits.
+    """
+
     def __init__(
-        self,
-        start: messages.StartGroup,
-        generation_offset: int,
-        effects: GroupEffects,
-        monotonic_s: float,
+        self, start: messages.StartGroup, generation_offset: int, monotonic_s: float
     ) -> None:
-        """`generation_offset` has `GENERATION_OFFSET_BITS` random bits."""
-        placement = self._placement = start.placement
+        placement, settings = start.placement, start.settings
+        topology, policy = placement.topology, settings.replication.policy
         clock = self._clock = Clock(monotonic_s)
-        self.group = ReplicaGroup(start, generation_offset, clock, effects)
-        self.members = GroupMembers(self.group, effects)
-        self._effects = effects
-        self._limits = ModelLimits(start.vocab_size, placement.topology.context_length)
-        self._sequences: dict[int, Sequence] = {}  # By assignment id.
-        self._assignment_ids: dict[Sequence, int] = {}
+        self.counters: Counter[str] = Counter()
+        self._effects: list[events.Effect] = []
+        self._placement = placement
+        self._limits = ModelLimits(start.vocab_size, topology.context_length)
         self._lease_end = 0.0
-        self._output = messages.GroupOutput()
-        self._is_output_urgent = False
-        self._output_timer = IntervalTimer(
-            clock, placement.topology.group_count / OUTPUTS_PER_SECOND
-        )
+        self._membership_version = 0
+        self._reported_versions: tuple[int, int] | None = None
         self._status_timer = IntervalTimer(clock, STATUS_INTERVAL_S)
-        self._reported_state: object = None
+        self._scan_timer = IntervalTimer(clock, SCAN_INTERVAL_S)
 
-    def handle_commands(self, batch: messages.CommandBatch, monotonic_s: float) -> None:
-        self._clock.advance_to(monotonic_s)
-        for command in batch.commands:
-            self._apply_command(command)
-        self._finish_event()
+        inventory = KvInventory(placement.block_count, placement.block_size)
+        builder = StepBuilder(
+            start.epoch, placement.block_size, is_verified=policy.verifies_outputs
+        )
+        self.workers = WorkerTable(self._effects)
+        self.steps = StepTable()
+        self.detector = FailureDetector(clock, self.steps, self._effects, settings.fixed_deadline_s)
+        self.replicas = ReplicaTable(topology, inventory, self.detector)
+        self.kv = KvManager(start, generation_offset, inventory, self.workers, self.replicas)
+        self.assignments = AssignmentTable(clock, topology.group_count)
+        self._isolation = IsolationTable()
+        router = self.replicas.build_router()
+        self.cursors = CursorTable(
+            clock, policy, router, inventory, self._isolation, self.steps, self.counters
+        )
+        self._depth = PipelineDepth(clock, topology.shard_count, settings.pipeline_depth)
+        self._output_policy = (
+            Verifier(topology.replication_factor) if policy.verifies_outputs else OutputPolicy()
+        )
+        self._scheduler = Scheduler(
+            clock,
+            self.assignments,
+            self.kv,
+            self.cursors,
+            self.steps,
+            self._depth,
+            builder,
+            self._output_policy,
+            start.vocab_size,
+            self.counters,
+        )
+        self._probes = ProbeTable(clock, self.kv.blocks, builder)
+        self._progress = ProgressMonitor(clock, topology.shard_count)
+        self._repair = KvRepair(
+            policy, topology.shard_count, inventory, self.kv.blocks, self.replicas, self.cursors
+        )
+        self._status = StatusBuilder(self.workers, self.detector, self.replicas, self.cursors)
 
-    def handle_connection(self, worker_id: int, monotonic_s: float) -> None:
-        self._clock.advance_to(monotonic_s)
-        self.members.handle_connection(worker_id)
+    def handle_event(self, event: events.Event, monotonic_s: float) -> list[events.Effect]:
+        """Return the effects that the caller must execute before it passes the next event.
 
-    def handle_disconnection(self, worker_id: int, reason: str, monotonic_s: float) -> None:
+        Raises `InvalidMessageError` for a `WorkerMessage` that no correct worker sends.
+        """
         self._clock.advance_to(monotonic_s)
-        self.members.handle_disconnection(worker_id, reason)
+        match event:
+            case events.WorkerMessage():
+                self._handle_worker_message(event.worker_id, event.envelope)
+            case events.Tick():
+                self._handle_tick()
+            case messages.CommandBatch(commands):
+                for command in commands:
+                    self._apply_command(command)
+                self._schedule_work()
+            case events.WorkerConnected(worker_id):
+                self._handle_connection(worker_id)
+            case events.WorkerDisconnected(worker_id, reason):
+                self._handle_disconnection(worker_id, reason)
+        effects = self._effects.copy()
+        self._effects.clear()
+        return effects
 
-    def handle_worker_message(self, worker_id: int, envelope: Envelope, monotonic_s: float) -> None:
-        """Raises `InvalidMessageError` for a message that no correct worker sends."""
-        self._clock.advance_to(monotonic_s)
-        group, placement, message = self.group, self._placement, envelope.message
+    @property
+    def outage(self) -> str | None:
+        """Why the group cannot run sequences, or None if it can."""
+        return self.cursors.router.describe_outage() or self._progress.outage
+
+    @property
+    def _has_lease(self) -> bool:
+        return self._clock.now < self._lease_end
+
+    def _schedule_work(self) -> None:
+        self.kv.flush_block_changes()  # Steps may depend on them.
+        if self._has_lease:
+            epoch = self.workers.epoch
+            self._effects += self._probes.start_requested_probes(epoch, self.cursors.sequences)
+            self._effects += self._scheduler.schedule(epoch, self.detector.step_latency_s)
+        if self.assignments.is_output_urgent:
+            self._send_to_coordinator(self.assignments.take_output(self.kv.blocks.available_count))
+
+    def _send_to_coordinator(self, message: messages.GroupEvent) -> None:
+        self._effects.append(events.SendToCoordinator(message))
+
+    # Ticks
+
+    def _handle_tick(self) -> None:
+        self.detector.handle_tick()
+        self._update_health()
+        self._monitor_progress()
+        if self.kv.is_recovering:
+            if recovered := self.kv.try_finish_recovery(self._clock.now, has_route=not self.outage):
+                self._send_to_coordinator(recovered)
+        elif self._scan_timer.restart_if_due():
+            self.cursors.resume_waiters()
+            self._effects += self._repair.scan_replicas()
+        self._schedule_work()
+        if output := self.assignments.take_output_if_due(self.kv.blocks.available_count):
+            self._send_to_coordinator(output)
+        versions = self._membership_version, self.cursors.router_version
+        if self._status_timer.restart_if_due() or versions != self._reported_versions:
+            self._reported_versions = versions
+            status = self._status.build_status(self._membership_version, self.outage, self.counters)
+            self._send_to_coordinator(status)
+
+    def _monitor_progress(self) -> None:
+        routes = [route for route in self.cursors.router.preferred_routes if route]
+        has_sequences = bool(self.cursors.sequences)
+        self._progress.handle_tick(
+            self.detector.step_latency_s,
+            has_runnable_sequences=has_sequences and self._has_lease and bool(routes),
+        )
+        self._probes.expire_probes(self._progress.timeout_s)
+        # A stalled group gets no new sequences, so only a probe can show that it has recovered.
+        if self._progress.is_stalled and not has_sequences:
+            self._probes.request_periodic_probes(routes)
+
+    def _update_health(self) -> None:
+        worker_states, link_states = self.detector.update_health_states()
+        for worker_id, state in worker_states.items():
+            self._record_health_change(self.workers.get_name(worker_id), state)
+        for link, state in link_states.items():
+            self._record_health_change(self._status.describe_link(link), state)
+        if worker_states or link_states:
+            self._update_routes()
+
+    def _record_health_change(self, subject: str, state: HealthState) -> None:
+        self.counters["health_changes"] += 1
+        cause = f": it {state.reason}" if state.reason else ""
+        logger.info("%s is %s%s", subject, state.health.name.lower(), cause)
+
+    def _update_routes(self, reroute_delay_s: float = 0.0) -> None:
+        self.cursors.set_router(self.replicas.build_router(), reroute_delay_s)
+
+    # The coordinator's commands
+
+    def _apply_command(self, command: messages.GroupCommand) -> None:
+        match command:
+            case messages.StartSequence():
+                self._start_sequence(command)
+            case messages.StopSequence(assignment_id):
+                if sequence := self.assignments.find_sequence(assignment_id):
+                    self._scheduler.stop_sequence(sequence)
+            case messages.RenewLease(duration_s):
+                self._lease_end = self._clock.now + duration_s
+            case messages.LabelBlocks(tag, request, token_ids):
+                self.kv.blocks.label_blocks(Sequence(tag, request, token_ids))
+            case messages.EraseTags(tags):
+                for tag in tags:
+                    self.kv.blocks.erase_tag(tag)
+            case messages.WorkerDefect(worker_id, incarnation, defect):
+                self._handle_defect(worker_id, incarnation, defect)
+            case _:
+                self._apply_replica_change(command)
+
+    def _start_sequence(self, start: messages.StartSequence) -> None:
+        try:
+            sequence = Sequence(start.tag, start.request, start.token_ids)
+        except Exception:  # This interprets the request, and changes no shared state.
+            logger.exception("session %s cannot start", start.request.session_id)
+            self.assignments.record_failure(start.assignment_id)
+        else:
+            self._scheduler.start_sequence(start.assignment_id, sequence)
+
+    # Membership and connections
+
+    def _apply_replica_change(self, change: messages.ReplicaChange) -> None:
+        self._membership_version += 1
+        # Accepted tokens must reach the log before the epoch that fences their worker.
+        self.assignments.mark_output_urgent()
+        if isinstance(change, messages.RemoveReplica):
+            self._remove_worker(change.worker_id, is_fenced=change.is_fenced)
+        elif not self.workers.is_defective(change.attachment.incarnation):
+            self.workers.update_role(change)
+            if self.workers.is_connected(change.worker_id):
+                self._apply_role(change)
+
+    def _apply_role(self, role: messages.UpdateReplica) -> None:
+        replica = self.replicas.find_replica(role.replica_id)
+        if replica is None:
+            replica = self.replicas.reset_replica(role)
+            self._monitor_worker(role.worker_id)
+        if replica.apply_role(role):
+            self._update_routes()
+
+    def _handle_connection(self, worker_id: int) -> None:
+        self.workers.record_connection(worker_id)
+        self._monitor_worker(worker_id)
+        roles = self.workers.list_roles(worker_id)
+        for role in roles:
+            self.replicas.reset_replica(role)
+        for role in roles:
+            self._apply_role(role)
+
+    def _monitor_worker(self, worker_id: int) -> None:
+        """Start a worker's health estimates anew, with a poll for its whole inventory."""
+        shards = frozenset(role.slot.shard for role in self.workers.list_roles(worker_id))
+        self.detector.add_worker(worker_id, shards)
+
+    def _handle_disconnection(self, worker_id: int, reason: str) -> None:
+        if self.workers.is_connected(worker_id):
+            logger.info("%s is avoided: %s", self.workers.get_name(worker_id), reason)
+            self._avoid_worker(worker_id)
+        self.workers.record_disconnection(worker_id, reason)
+
+    def _remove_worker(self, worker_id: int, *, is_fenced: bool) -> None:
+        if is_fenced:
+            self.replicas.remove_worker(worker_id)
+        if is_fenced or self.workers.is_connected(worker_id):
+            self._avoid_worker(worker_id)
+        self.workers.remove_worker(worker_id, is_fenced=is_fenced)
+
+    def _avoid_worker(self, worker_id: int) -> None:
+        """Abandon everything that crosses a worker, and route around it."""
+        self.detector.remove_worker(worker_id)
+        self.detector.poll_workers(min_interval_s=0)
+        self._scheduler.abandon_worker(worker_id)
+        self._probes.abandon_worker(worker_id)
+        self._update_routes(REROUTE_DELAY_S)
+
+    def _handle_defect(self, worker_id: int, incarnation: int, defect: str) -> None:
+        """Fence a worker that computes wrongly at once, even if it has a shard's last replica."""
+        if not self.workers.is_defective(incarnation):
+            self.workers.mark_defective(incarnation)
+            if self.workers.get_incarnation(worker_id) in (None, incarnation):
+                self._remove_worker(worker_id, is_fenced=True)
+            # Its output has reached its replicas and all later shards, since an unknown time.
+            # Even a `Verifier` compares only the steps that yield a token.
+            self._invalidate_kv()
+        min_valid = self.kv.min_valid_generation
+        self._send_to_coordinator(messages.WorkerDefect(worker_id, incarnation, defect, min_valid))
+
+    def _invalidate_kv(self) -> None:
+        self.kv.blocks.invalidate_all_blocks()
+        self._scheduler.restart_sequences(list(self.cursors.sequences))
+
+    # The workers' messages
+
+    def _handle_worker_message(self, worker_id: int, envelope: Envelope) -> None:
+        message, placement = envelope.message, self._placement
         if isinstance(message, Report):
-            self.members.repair_configuration(worker_id, message.configuration_version)
-        if not self.members.is_current(worker_id, envelope):
-            group.counters["fenced_frames"] += 1
+            self.workers.update_configuration(worker_id, message.configuration_version)
+        if not self.workers.is_frame_current(worker_id, envelope):
+            self.counters["fenced_frames"] += 1
             return
         validate_worker_event(message, self._limits, placement.block_count, placement.block_size)
         match message:
             case StepResult():
                 self._handle_result(worker_id, message)
             case StepRejected():
-                group.handle_rejection(worker_id, message)
+                self._handle_rejection(worker_id, message)
             case Report():
-                if message.headers and group.blocks.has_conflict(message.headers):
-                    self._invalidate_kv()  # The worker could not tell its KV from the group's.
-                group.handle_report(worker_id, message)
-        while group.failed_sequences:
-            sequence = group.failed_sequences.pop()
-            logger.error("session %s ends: all of its steps fail", sequence.request.session_id)
-            self._report_failure(self._remove_sequence(sequence))
-        while group.defects:
-            defective_id, defect = group.defects.popitem()
-            if role := self.members.roles.get(defective_id):
-                self._handle_defect(defective_id, role.attachment.incarnation, defect)
-        self._finish_event()
-
-    def handle_tick(self, monotonic_s: float) -> None:
-        self._clock.advance_to(monotonic_s)
-        self.group.handle_tick(has_lease=self._clock.now < self._lease_end)
-        self._finish_event()
-        output = self._output
-        has_pool_changed = output.available_block_count != self.group.blocks.available_count
-        if (output.token_ids or has_pool_changed) and self._output_timer.restart_if_due():
-            self._send_output()
-        state = self.members.change_count, self.group.scheduler.router
-        if self._status_timer.restart_if_due() or state != self._reported_state:
-            self._reported_state = state
-            self._effects.send_to_coordinator(describe_group(self.group, self.members))
-
-    def _apply_command(self, command: messages.GroupCommand) -> None:
-        match command:
-            case messages.StartSequence(assignment_id, tag, request, token_ids):
-                try:
-                    new_sequence = Sequence(tag, request, token_ids)
-                except Exception:  # This interprets the request, and changes no shared state.
-                    logger.exception("session %s cannot start", request.session_id)
-                    self._report_failure(assignment_id)
-                else:
-                    self._start_sequence(assignment_id, new_sequence)
-            case messages.StopSequence(assignment_id):
-                if sequence := self._sequences.get(assignment_id):
-                    self._remove_sequence(sequence)
-            case messages.RenewLease(duration_s):
-                self._lease_end = self._clock.now + duration_s
-            case messages.LabelBlocks(tag, request, token_ids):
-                self.group.blocks.label_blocks(Sequence(tag, request, token_ids))
-            case messages.EraseTags(tags):
-                for tag in tags:
-                    self.group.blocks.erase_tag(tag)
-            case messages.WorkerDefect(worker_id, incarnation, defect):
-                self._handle_defect(worker_id, incarnation, defect)
-            case _:
-                self.members.apply_change(command)
-                # Accepted tokens must reach the log before the epoch that fences their worker.
-                self._is_output_urgent = True
-
-    def _handle_defect(self, worker_id: int, incarnation: int, defect: str) -> None:
-        if self.members.fence_defective(worker_id, incarnation):
-            # Its output has reached its replicas and all later shards, since an unknown time.
-            # Even `Replication.VERIFY` compares only the steps that yield a token.
-            self._invalidate_kv()
-        min_valid = self.group.blocks.generations.min_valid
-        report = messages.WorkerDefect(worker_id, incarnation, defect, min_valid)
-        self._effects.send_to_coordinator(report)
-
-    def _invalidate_kv(self) -> None:
-        self.group.blocks.invalidate_all_blocks()
-        self._restart_sequences(list(self.group.scheduler.cursors))
-
-    def _finish_event(self) -> None:
-        self.group.send_block_changes()
-        if self._clock.now < self._lease_end:
-            self.group.issue_steps(self.members.epoch)
-        if self._is_output_urgent:
-            self._send_output()
-
-    def _send_output(self) -> None:
-        available_count = self._output.available_block_count = self.group.blocks.available_count
-        self._effects.send_to_coordinator(self._output)
-        self._output, self._is_output_urgent = messages.GroupOutput(available_count), False
+                self._handle_report(worker_id, envelope.incarnation, message)
+        self._schedule_work()
 
     def _handle_result(self, worker_id: int, result: StepResult) -> None:
-        if result.logprobs and (step := self.group.scheduler.steps.get(result.step_id)):
-            validate_logprobs(result.logprobs, step.list_logprob_sizes(), self._limits)
-        output = self._output
-        for sequence, outcome in self.group.handle_result(worker_id, result):
-            if outcome is Outcome.AGREED:
-                assignment_id = self._assignment_ids[sequence]
-                if sequence.logprob_bytes:
-                    output.logprobs[len(output.token_ids)] = sequence.last_logprobs
-                output.add_token(
-                    assignment_id, sequence.tag, sequence.position, sequence.tokens[-1]
-                )
-                if finish_reason := sequence.finish_reason:
-                    output.finish_reasons[assignment_id] = finish_reason
-                    self._remove_sequence(sequence)
-            elif outcome is Outcome.DISPUTED:
-                self._restart_sequences([sequence])
-
-    def _start_sequence(self, assignment_id: int, sequence: Sequence) -> None:
-        group = self.group
-        group.blocks.label_blocks(sequence)
-        if sequence.disputed_outputs:  # Other cached blocks may be damaged too.
-            match = PrefixMatch([], None, 0)
+        if step := self.steps.match_reply(worker_id, result):
+            self._scheduler.update_from_output(step, result)
+            self.detector.record_result(step)
+            self._progress.record_progress()
+            for defective_id, defect in self._output_policy.take_defects().items():
+                if (incarnation := self.workers.get_incarnation(defective_id)) is not None:
+                    self._handle_defect(defective_id, incarnation, defect)
+        elif probe := self._probes.pop_probe(result.step_id):
+            self._progress.record_progress()
+            for sequence in self._isolation.charge_failures(probe.worker_ids, probe.sent_at):
+                self._scheduler.fail_sequence(sequence, "all of its steps fail")
         else:
-            match = group.blocks.index.match_prefix(sequence)
-        self._is_output_urgent = True  # The client's response waits for it.
-        if not group.blocks.can_allocate(sequence, match):
-            self._output.declined_assignment_ids.append(assignment_id)
+            self.counters["stale_replies"] += 1
+
+    def _handle_rejection(self, worker_id: int, rejection: StepRejected) -> None:
+        if step := self.steps.match_reply(worker_id, rejection):
+            self.counters["rejected_steps"] += 1
+            if rejection.code in STEP_FAILURE_CODES:
+                self._isolate_step(step, worker_id, rejection.reason)
+            elif rejection.code is RejectionCode.NO_KV_POOL:
+                self._record_device_failure(worker_id, rejection.reason)
+            # Reports list only changes, so none would correct a state that a late rejection set.
+            if rejection.change_count >= self.detector.get_inventory_version(worker_id):
+                self.kv.apply_block_states(worker_id, rejection.block_states)
+            self._scheduler.abandon_steps([step])
+            self.cursors.request_reroute(REROUTE_DELAY_S)
+        elif self._probes.pop_probe(rejection.step_id):
+            if rejection.code in STEP_FAILURE_CODES:
+                self._record_device_failure(worker_id, rejection.reason)
+        else:
+            self.counters["stale_replies"] += 1
+
+    def _handle_report(self, worker_id: int, incarnation: int, report: Report) -> None:
+        if report.headers and self.kv.blocks.has_conflict(report.headers):
+            self._invalidate_kv()  # The worker could not tell its KV from the group's.
+        if not self.detector.is_expected(worker_id, report):
             return
-        group.add_sequence(sequence, match)
-        self._sequences[assignment_id], self._assignment_ids[sequence] = sequence, assignment_id
-        self._output.cached_counts[assignment_id] = match.length
-        group.counters["prefix_cache_queries"] += len(sequence.tokens)
-        group.counters["prefix_cache_hits"] += match.length
+        lost_steps = self.detector.handle_report(worker_id, report)
+        self._depth.record_report(worker_id, report)
+        self._progress.record_report(report)
+        self.workers.record_report(worker_id, report)
+        if report.headers is not None:
+            self.kv.start_inventory(worker_id, report.headers)
+            self._update_routes()
+        self.kv.apply_block_states(worker_id, report.block_states)
+        if lost_steps:
+            self.counters["lost_steps"] += len(lost_steps)
+            self._scheduler.abandon_steps(lost_steps)
+            self.cursors.request_reroute(0)
+            self._update_health()
+        if report.defect:
+            self._handle_defect(worker_id, incarnation, report.defect)
 
-    def _report_failure(self, assignment_id: int) -> None:
-        self._output.finish_reasons[assignment_id] = "error"
-        self._is_output_urgent = True
+    def _isolate_step(self, step: ScheduledStep, worker_id: int, reason: str) -> None:
+        is_alone = len(step.chunks) == 1
+        for chunk in step.chunks:
+            if chunk.cursor.sequence in self.cursors.sequences:
+                self._isolation.record_failure(chunk, worker_id, self._clock.now, is_alone=is_alone)
+        if not self._probes.has_probe(step.route):
+            logger.warning("%s failed a step: %s", self.workers.get_name(worker_id), reason)
+            self._probes.request_probe(step.route)
 
-    def _remove_sequence(self, sequence: Sequence) -> int:
-        """Return its assignment id."""
-        self.group.remove_sequence(sequence)
-        assignment_id = self._assignment_ids.pop(sequence)
-        del self._sequences[assignment_id]
-        return assignment_id
-
-    def _restart_sequences(self, sequences: list[Sequence]) -> None:
-        """Give running sequences new blocks in place of invalidated ones."""
-        assignment_ids = list(map(self._remove_sequence, sequences))
-        for assignment_id, sequence in zip(assignment_ids, sequences, strict=True):
-            sequence.lane_outputs.clear()
-            self._start_sequence(assignment_id, sequence)
+    def _record_device_failure(self, worker_id: int, reason: str) -> None:
+        logger.warning("%s cannot run steps: %s", self.workers.get_name(worker_id), reason)
+        self._isolation.release_all_sequences()
+        self.detector.record_device_failure(worker_id)
+        self._update_health()

@@ -1,20 +1,72 @@
-"""The effects of a group's I/O-free core."""
+"""The events that a `SchedulerCore` takes, and the effects that it returns."""
 
-from typing import Protocol
+from dataclasses import dataclass
 
-from splitserve.protocol.scheduler import GroupEvent
+from splitserve.protocol.scheduler import CommandBatch, GroupEvent
 from splitserve.protocol.worker import AttachScheduler, ControlMessage
+from splitserve.rpc.frame import Envelope
+
+# Events
 
 
-class GroupEffects(Protocol):
-    """No method blocks, fails or calls back into the core. Outcomes arrive later, as events."""
+@dataclass(slots=True)
+class Tick:
+    """Raised every `TICK_INTERVAL_S`."""
 
-    def connect_worker(self, worker_id: int, address: str, attachment: AttachScheduler) -> None:
-        """Keep a connection that the worker has accepted, and report each start and end of one."""
 
-    def release_worker(self, worker_id: int) -> None:
-        """Stop connecting to the worker, without any further event."""
+@dataclass(slots=True)
+class WorkerConnected:
+    """The worker has accepted the `attachment` of `ConnectWorker` on a new connection."""
 
-    def send_to_worker(self, worker_id: int, message: ControlMessage) -> None: ...
+    worker_id: int
 
-    def send_to_coordinator(self, message: GroupEvent) -> None: ...
+
+@dataclass(slots=True)
+class WorkerDisconnected:
+    """A connection has ended, or an attempt to open one has failed."""
+
+    worker_id: int
+    reason: str
+
+
+@dataclass(slots=True)
+class WorkerMessage:
+    worker_id: int
+    envelope: Envelope
+
+
+Event = Tick | CommandBatch | WorkerConnected | WorkerDisconnected | WorkerMessage
+
+# Effects
+
+
+@dataclass(slots=True)
+class ConnectWorker:
+    """Keep a connection to the worker, and raise an event for each start and end of one."""
+
+    worker_id: int
+    address: str
+    attachment: AttachScheduler
+
+
+@dataclass(slots=True)
+class ReleaseWorker:
+    """Stop connecting to the worker, without any further event."""
+
+    worker_id: int
+
+
+@dataclass(slots=True)
+class SendToWorker:
+    """Send `message`, or drop it if the worker has no connection."""
+
+    worker_id: int
+    message: ControlMessage
+
+
+@dataclass(slots=True)
+class SendToCoordinator:
+    message: GroupEvent
+
+
+Effect = ConnectWorker | ReleaseWorker | SendToWorker | SendToCoordinator

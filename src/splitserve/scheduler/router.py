@@ -1,16 +1,17 @@
-"""Chooses one copy of each shard for a sequence."""
+"""Chooses one replica of each shard for a sequence."""
 
 import math
 from collections.abc import Mapping, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
+from splitserve.placement.topology import ReplicaId, Route
 from splitserve.protocol.scheduler import Health
-from splitserve.protocol.worker import Route
 
-# Costs are in tokens to recompute. A whole lane moves at once, so each costs a hundred rows.
-OTHER_LANE_COST = 1
-FREE_LAG = 7  # A copy that is up to date appears this far behind between two reports.
+# Costs are in tokens to recompute. All sequences of a route move at once, so each costs a hundred
+# rows.
+UNPREFERRED_COST = 1
+FREE_LAG = 7  # A replica that is up to date appears this far behind between two reports.
 DRAINING_COST = 8
 FAILURE_COST = 1e9  # Outweighs any recomputation: the alternative is to end the session.
 HEALTH_COSTS = {
@@ -22,69 +23,79 @@ HEALTH_COSTS = {
 
 
 class Candidate(NamedTuple):
-    worker_id: int
-    copy: int
+    replica_id: ReplicaId
+    replica_index: int
     cost: float
 
 
 class Router:
-    """Shortest paths over a snapshot of the usable workers and links.
+    """Finds shortest paths over a snapshot of the usable replicas and the links between workers.
 
-    A sequence's lane is the copy that it prefers in every shard. Lanes spread the load.
+    A sequence prefers the same replica index in every shard. The indices spread the load.
     """
 
     def __init__(
         self,
         stages: Sequence[Sequence[Candidate]],
         link_costs: Mapping[tuple[int, int], float],
-        lane_count: int,
+        replication_factor: int,
     ) -> None:
         self._stages = stages
         self._link_costs = link_costs
-        self._worker_costs = {worker_id: cost for stage in stages for worker_id, _, cost in stage}
-        no_lag = dict.fromkeys(self._worker_costs, 0)
-        self.lane_routes = [self.find_route(no_lag, lane) for lane in range(lane_count)]
+        self._replica_costs = {item.replica_id: item.cost for stage in stages for item in stage}
+        no_lag = dict.fromkeys(self._replica_costs, 0)
+        # By replica index: the route of a sequence whose KV is on every replica.
+        self.preferred_routes = [self.find_route(no_lag, i) for i in range(replication_factor)]
 
     def describe_outage(self) -> str | None:
+        """Return why no route exists, or None if one does."""
         for shard, stage in enumerate(self._stages):
             if not stage:
                 return f"shard {shard} has no live copy"
-        return None if self.lane_routes[0] else "no working links connect the shards"
+        return None if self.preferred_routes[0] else "no working links connect the shards"
 
     def get_penalty(self, route: Route) -> float:
         """Return 0 for a route with no suspect or draining part, and infinity for a broken one."""
-        worker_cost = sum(self._worker_costs.get(worker_id, math.inf) for worker_id in route)
-        return worker_cost + sum(self._link_costs.get(link, 0) for link in pairwise(route))
+        replica_cost = sum(self._replica_costs.get(replica_id, math.inf) for replica_id in route)
+        return replica_cost + sum(self._get_link_cost(*link) for link in pairwise(route))
 
     def find_route(
         self,
-        computed_counts: Mapping[int, int],
-        lane: int,
+        computed_counts: Mapping[ReplicaId, int],
+        preferred_index: int,
         failure_counts: Mapping[int, int] | None = None,
     ) -> Route | None:
-        """Return the cheapest route, given a sequence's tokens and failed steps on each worker."""
+        """Return a sequence's cheapest route, or None if all are broken.
+
+        `computed_counts` has its tokens on each replica, and `failure_counts` has its failed steps
+        by worker id.
+        """
         if not all(self._stages):
             return None
         # Tokens that a whole shard lacks are recomputed on any route, so they are not lag.
         best_start = min(
-            max(computed_counts[candidate.worker_id] for candidate in stage)
+            max(computed_counts[candidate.replica_id] for candidate in stage)
             for stage in self._stages
         )
         paths: list[tuple[float, Route]] = [(0.0, ())]
         for stage in self._stages:
             extended_paths = []
-            for worker_id, copy, cost in stage:
-                lag = best_start - computed_counts[worker_id]
-                cost += (lag if lag > FREE_LAG else 0) + (copy != lane) * OTHER_LANE_COST
+            for replica_id, replica_index, cost in stage:
+                lag = best_start - computed_counts[replica_id]
+                if lag > FREE_LAG:
+                    cost += lag
+                if replica_index != preferred_index:
+                    cost += UNPREFERRED_COST
                 if failure_counts:
-                    cost += failure_counts.get(worker_id, 0) * FAILURE_COST
+                    cost += failure_counts.get(replica_id.worker_id, 0) * FAILURE_COST
                 path_cost, path = min(
-                    (total + self._get_link_cost(path, worker_id), path) for total, path in paths
+                    (total + self._get_link_cost(path[-1], replica_id) if path else total, path)
+                    for total, path in paths
                 )
-                extended_paths.append((path_cost + cost, (*path, worker_id)))
+                extended_paths.append((path_cost + cost, (*path, replica_id)))
             paths = extended_paths
         total, route = min(paths)
         return route if total < math.inf else None
 
-    def _get_link_cost(self, path: Route, worker_id: int) -> float:
-        return self._link_costs.get((path[-1], worker_id), 0) if path else 0
+    def _get_link_cost(self, sender: ReplicaId, receiver: ReplicaId) -> float:
+        return self._link_costs.get((sender.worker_id, receiver.worker_id), 0)

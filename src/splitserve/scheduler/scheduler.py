@@ -1,295 +1,265 @@
-"""Runs a group's sequences.
+"""Runs a group's sequences: `schedule` forms steps, and `update_from_output` applies a result."""
 
-There is one rule: a sequence's next rows start at the lowest count of computed tokens along its
-route. Prefill, decode, failover and the rebuild of a lost shard all follow from it.
-"""
-
+import logging
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 
 from splitserve.clock import Clock
-from splitserve.placement.replication import Replication
-from splitserve.protocol.worker import ChainedStep, MaskStatus, Route, Step, StepResult
+from splitserve.protocol.worker import MaskStatus, StepResult
+from splitserve.scheduler.assignments import AssignmentTable
 from splitserve.scheduler.batching.depth import PipelineDepth
-from splitserve.scheduler.batching.pipeline import (
-    IDLE_TOKEN_BUDGET,
-    MAX_DECODE_ROWS,
-    PREFILL_AGING_S,
-    TOKEN_BUDGET,
-    Chunk,
-    Cursor,
-    PendingOutput,
-    Pipeline,
-)
-from splitserve.scheduler.batching.step_builder import IssuedStep, StepBuilder
-from splitserve.scheduler.health.failure_detector import FailureDetector
-from splitserve.scheduler.health.isolation import IsolationTable
-from splitserve.scheduler.kv.inventory import KvInventory
-from splitserve.scheduler.router import Router
+from splitserve.scheduler.batching.pipeline import Chunk, PendingOutput, Pipeline
+from splitserve.scheduler.batching.step_builder import StepBuilder
+from splitserve.scheduler.cursors import CursorTable
+from splitserve.scheduler.interface import SendToWorker
+from splitserve.scheduler.kv.manager import KvManager
 from splitserve.scheduler.sequence import Output, Sequence
+from splitserve.scheduler.steps import (
+    SENT_STATES,
+    ScheduledStep,
+    StepState,
+    StepTable,
+    filter_steps,
+)
+from splitserve.scheduler.verifier import OutputPolicy, Verdict
 
-ROUTE_REVIEW_INTERVAL_S = 0.25
-# The workers run for this long without the coordinator, and a new row waits for as long.
+logger = logging.getLogger(__name__)
+
+TOKEN_BUDGET = 32  # Rows per step while sequences decode.
+IDLE_TOKEN_BUDGET = 64
+# The workers run for this long without the scheduler, and a new row waits for as long.
 # See journal/chained-steps.md.
 LOOKAHEAD_S = 0.016
 MAX_LOOKAHEAD_SHARE = 0.4  # Of a route's steps in flight.
 
 
 class Scheduler:
+    """Takes each sequence from its start to its last token. The tables hold all of the state."""
+
     def __init__(
         self,
         clock: Clock,
-        inventory: KvInventory,
-        detector: FailureDetector,
-        isolation: IsolationTable,
-        router: Router,
-        replication: Replication,
+        assignments: AssignmentTable,
+        kv: KvManager,
+        cursors: CursorTable,
+        steps: StepTable,
         depth: PipelineDepth,
         builder: StepBuilder,
+        output_policy: OutputPolicy,
+        vocab_size: int,
         counters: Counter[str],
     ) -> None:
-        self.router = router
-        # By sequence and lane. The sequence that is longest without a token comes first.
-        self.cursors: dict[Sequence, dict[int, Cursor]] = {}
-        self.steps: dict[int, IssuedStep] = {}  # Those whose replies are accepted.
-        self.failed_sequences: list[Sequence] = []  # They cannot continue; the caller ends them.
         self._clock = clock
-        self._inventory = inventory
-        self._detector = detector
-        self._isolation = isolation
-        self._replication = replication
+        self._assignments = assignments
+        self._kv = kv
+        self._cursors = cursors
+        self._steps = steps
         self._depth = depth
         self._builder = builder
+        self._output_policy = output_policy
+        self._vocab_size = vocab_size
         self._counters = counters
-        self._pipelines: dict[Route, Pipeline] = {}
-        self._lane_sizes = [0] * len(router.lane_routes)
-        self._has_load_changed = False
 
-    def list_cursors(self) -> list[Cursor]:
-        return [cursor for cursors in self.cursors.values() for cursor in cursors.values()]
-
-    def is_prefilling(self, sequence: Sequence) -> bool:
-        cursors = self.cursors.get(sequence, {}).values()
-        return any(cursor.is_prefilling or cursor.leader for cursor in cursors)
-
-    def add_sequence(self, sequence: Sequence) -> None:
-        self.cursors[sequence] = {}
-        for lane in self._replication.choose_lanes(self._lane_sizes):
-            self._lane_sizes[lane] += 1
-            self._route_cursor(Cursor(sequence, lane))
-
-    def remove_sequence(self, sequence: Sequence) -> None:
-        self._isolation.release_sequence(sequence)
-        for cursor in self.cursors.pop(sequence).values():
-            self._lane_sizes[cursor.lane] -= 1
-            self._detach_cursor(cursor)
-
-    def continue_sequence(self, sequence: Sequence) -> None:
-        """Queue the token just appended to `sequence`, back in its own lane if that is possible."""
-        cursors = self.cursors[sequence] = self.cursors.pop(sequence)
-        for cursor in cursors.values():
-            if pipeline := cursor.pipeline:
-                pipeline.queue_next_token(cursor)
-                is_review_due = self._clock.now - cursor.reviewed_at > ROUTE_REVIEW_INTERVAL_S
-                if is_review_due and pipeline.route != self.router.lane_routes[cursor.lane]:
-                    self._route_cursor(cursor)
-
-    def reroute_sequences(self) -> None:
-        """Move sequences off suspect routes. Their steps stay valid, and the first result wins."""
-        avoided = {route for route in self._pipelines if self.router.get_penalty(route)}
-        for cursor in self.list_cursors():
-            if cursor.pipeline is None or cursor.is_prefilling or cursor.pipeline.route in avoided:
-                self._route_cursor(cursor)
-
-    def resume_followers(self) -> None:
-        for cursor in self.list_cursors():
-            if (leader := cursor.leader) and not (leader.pipeline and leader.is_prefilling):
-                self._route_cursor(cursor)
-
-    def uses_worker(self, worker_id: int) -> bool:
-        return any(
-            worker_id in route and (pipeline.cursor_count or pipeline.steps)
-            for route, pipeline in self._pipelines.items()
-        )
-
-    def issue_steps(self, epoch: int) -> Iterator[tuple[int, Step | ChainedStep]]:
-        """Yield each new step with the worker that receives it."""
-        if self._depth.adjust_if_due() or self._has_load_changed:
-            self._share_pipeline_depth()
-        is_decoding = any(pipeline.decode_count for pipeline in self._pipelines.values())
+    def schedule(self, epoch: int, step_latency_s: float) -> list[SendToWorker]:
+        """Fill each route with steps, and return the messages for the routes' first workers."""
+        cursors = self._cursors
+        cursors.reroute_if_due()
+        if self._depth.adjust_if_due():
+            cursors.remove_idle_pipelines()
+        cursors.share_pipeline_depth(self._depth.value)
+        is_decoding = any(pipeline.decode_count for pipeline in cursors.pipelines)
         token_budget = TOKEN_BUDGET if is_decoding else IDLE_TOKEN_BUDGET
-        for route, pipeline in self._pipelines.items():
-            for step in pipeline.take_chained_steps(lambda chained: not chained.sources):
-                yield route[0], self._start_step(pipeline, step)
-            while pipeline.can_take_batch() or self._anticipate_step(pipeline):
-                if pipeline.can_take_batch():
-                    yield route[0], self._add_step(pipeline, token_budget, epoch)
+        lookahead_share = LOOKAHEAD_S / max(step_latency_s, LOOKAHEAD_S / MAX_LOOKAHEAD_SHARE)
+        messages = []
+        for pipeline in cursors.pipelines:
+            messages += self._schedule_pipeline(pipeline, epoch, token_budget, lookahead_share)
+        return messages
 
-    def complete_step(self, result: StepResult) -> Iterator[tuple[Sequence, Output]]:
-        """Yield the outputs that are still awaited when they are reached: a mirror may be first."""
-        step = self.steps[result.step_id]
-        outputs = step.decode_outputs(result)
-        del self.steps[result.step_id]
-        self._retire_step(step.pipeline, result.step_id, has_result=True)
-        step.pipeline.apply_result(result)
-        self._inventory.apply_step(step.message.route, step.message.segments)
-        unmasked_chunks = step.list_unmasked_chunks(result)
-        for index, chunk in unmasked_chunks:
-            step.pipeline.repeat_row(chunk, PendingOutput(result.step_id, index))
+    def update_from_output(self, step: ScheduledStep, result: StepResult) -> None:
+        """Append the tokens of `result`, and end the sequences that they finish.
+
+        Raises `InvalidMessageError`, before any change, if `result` does not fit `step`.
+        """
+        outputs = step.decode_outputs(result, self._vocab_size)
+        self._steps.finish_step(step, result)
+        self._kv.record_step(step.route, step.message.segments)
+        if self._is_hedged(step):
+            self._counters["repeated_steps"] += 1
+        unmasked_chunks = self._repeat_unmasked_rows(step, result)
         first_chunk = step.chunks[0]
         if 0 < first_chunk.cursor.isolated_end <= first_chunk.end:
-            self._end_isolation(first_chunk.cursor)
-        for chunk, output in outputs:
+            self._cursors.end_isolation(first_chunk.cursor)
+        for index, (chunk, output) in enumerate(outputs):
+            if index not in unmasked_chunks and self._is_awaited(chunk):
+                self._apply_output(chunk.cursor.sequence, output)
+        for index, chunk in unmasked_chunks.items():
             if self._is_awaited(chunk):
-                yield chunk.cursor.sequence, output
-        for index, chunk in unmasked_chunks:
-            if self._is_awaited(chunk):
-                self._apply_mask_status(chunk.cursor, result.mask_positions[index])
+                self._apply_mask_status(chunk, result.mask_positions[index])
 
-    def abandon_steps(self, step_ids: Iterable[int]) -> None:
-        """Ignore these steps' results. Their sequences wait for `reroute_sequences`."""
-        for step_id in step_ids:
-            self._abandon_step(self.steps[step_id].pipeline, step_id)
+    # Sequences
+
+    def start_sequence(self, assignment_id: int, sequence: Sequence) -> None:
+        """Give a sequence its blocks and its routes, or decline it if the KV pool is too full."""
+        # After a mismatch, other cached blocks may be damaged too.
+        uses_cache = not self._output_policy.has_mismatch(sequence)
+        cached_count = self._kv.allocate_sequence(sequence, uses_cache=uses_cache)
+        if cached_count is None:
+            self._output_policy.remove_sequence(sequence)
+            self._assignments.record_decline(assignment_id)
+            return
+        self._cursors.add_sequence(sequence)
+        self._assignments.add_assignment(assignment_id, sequence, cached_count)
+        self._counters["prefix_cache_queries"] += len(sequence.tokens)
+        self._counters["prefix_cache_hits"] += cached_count
+
+    def stop_sequence(self, sequence: Sequence) -> int:
+        """Remove a running sequence, and return its assignment id."""
+        self._output_policy.remove_sequence(sequence)
+        return self._release_sequence(sequence)
+
+    def fail_sequence(self, sequence: Sequence, reason: str) -> None:
+        logger.error("session %s ends: %s", sequence.request.session_id, reason)
+        self._assignments.record_failure(self.stop_sequence(sequence))
+
+    def restart_sequences(self, sequences: list[Sequence]) -> None:
+        """Give running sequences new blocks in place of invalidated ones."""
+        assignment_ids = [self._release_sequence(sequence) for sequence in sequences]
+        for assignment_id, sequence in zip(assignment_ids, sequences, strict=True):
+            self._output_policy.discard_outputs(sequence)
+            self.start_sequence(assignment_id, sequence)
+
+    def _release_sequence(self, sequence: Sequence) -> int:
+        self._cursors.remove_sequence(sequence)
+        self._kv.blocks.release_sequence(sequence)
+        return self._assignments.remove_assignment(sequence)
+
+    # Failures
+
+    def abandon_steps(self, steps: Iterable[ScheduledStep]) -> None:
+        """Ignore the results of `steps`. Their sequences wait for the next rerouting."""
+        for step in self._steps.abandon_steps(steps):
+            self._counters["repeated_steps"] += 1
+            for chunk in step.chunks:
+                self._cursors.detach_cursor(chunk.cursor)
 
     def abandon_worker(self, worker_id: int) -> None:
-        """Abandon the steps that cross a worker, and issue no more on those routes."""
-        self.abandon_steps([i for i, step in self.steps.items() if worker_id in step.message.route])
-        for route, pipeline in self._pipelines.items():
-            if worker_id in route:
-                for step in pipeline.take_chained_steps(lambda _: True):
-                    self._abandon_step(pipeline, step.step_id)
-        for cursor in self.list_cursors():
-            if cursor.pipeline and worker_id in cursor.pipeline.route:
-                self._detach_cursor(cursor)
+        """Abandon the steps that cross a worker, and schedule no more on those routes."""
+        self.abandon_steps(self._steps.list_worker_steps(worker_id))
+        self._cursors.detach_worker(worker_id)
 
-    def _is_awaited(self, chunk: Chunk) -> bool:
-        sequence = chunk.cursor.sequence
-        return sequence in self.cursors and chunk.end == len(sequence.tokens)
+    # The parts of `schedule`
 
-    def _apply_mask_status(self, cursor: Cursor, status: int) -> None:
-        if status == MaskStatus.UNKNOWN:
-            cursor.constraint_key = None
-        elif status == MaskStatus.FAILED and cursor.sequence not in self.failed_sequences:
-            self.failed_sequences.append(cursor.sequence)
+    def _schedule_pipeline(
+        self, pipeline: Pipeline, epoch: int, token_budget: int, lookahead_share: float
+    ) -> list[SendToWorker]:
+        first_worker_id = pipeline.worker_ids[0]
+        steps = list(self._steps.get_route_steps(pipeline.route))
+        messages = [self._start_step(step) for step in filter_steps(steps, StepState.READY)]
+        # These count as finished: they leave room for new steps, which are chained to them.
+        sources = filter_steps(steps, StepState.SCHEDULED_AHEAD)
+        while True:
+            if pipeline.has_rows and len(steps) - len(sources) < pipeline.max_step_count:
+                step = self._create_step(pipeline, token_budget, epoch)
+                steps.append(step)
+                if sources:
+                    messages.append(SendToWorker(first_worker_id, step.chain_to_sources(sources)))
+                else:
+                    messages.append(self._start_step(step))
+            elif source := self._schedule_ahead(pipeline, steps, len(sources), lookahead_share):
+                sources.append(source)
+            else:
+                return messages
 
-    def _end_isolation(self, cursor: Cursor) -> None:
-        self._isolation.release_sequence(cursor.sequence)
-        cursor.isolated_end = 0
-        if cursor.pipeline:
-            cursor.pipeline.queue_next_token(cursor)
+    def _schedule_ahead(
+        self, pipeline: Pipeline, steps: list[ScheduledStep], source_count: int, max_share: float
+    ) -> ScheduledStep | None:
+        """Queue the rows that follow the oldest `IN_FLIGHT` step, and return that step.
 
-    def _detach_cursor(self, cursor: Cursor) -> None:
-        if cursor.pipeline:
-            cursor.pipeline.remove_cursor(cursor)
-        self._has_load_changed = True
-
-    def _route_cursor(self, previous: Cursor) -> None:
-        sequence, now = previous.sequence, self._clock.now
-        computed_counts = self._inventory.count_computed_tokens(sequence.blocks)
-        failure_counts = self._isolation.get_failure_counts(sequence)
-        route = self.router.find_route(computed_counts, previous.lane, failure_counts)
-        previous.reviewed_at = now
-        if previous.pipeline and previous.pipeline.route == route:
-            return
-        self._detach_cursor(previous)
-        cursor = Cursor(sequence, previous.lane, reviewed_at=now)
-        self.cursors[sequence][cursor.lane] = cursor
-        cursor.scheduled_count = previous.scheduled_count
-        if route is None:
-            return
-        # The last token runs even if its KV exists, because its logits are not stored.
-        start = min(len(sequence.tokens) - 1, *map(computed_counts.__getitem__, route))
-        cursor.leader = self._find_leader(sequence, start)
-        if cursor.leader:
-            return
-        if previous.scheduled_count:
-            self._counters["reroutes"] += 1
-            self._counters["recomputed_tokens"] += max(previous.scheduled_count - start, 0)
-        cursor.first_position = cursor.scheduled_count = start
-        cursor.is_prefilling = cursor.pending_count > MAX_DECODE_ROWS
-        cursor.isolated_end = self._isolation.get_isolated_end(sequence)
-        # An answer that needs only a short repair must not wait behind a backlog of prompts.
-        is_repair = sequence.position and cursor.pending_count <= 2 * self._inventory.block_size
-        cursor.priority = (0 if is_repair else now) + cursor.pending_count * PREFILL_AGING_S
-        if route not in self._pipelines:
-            self._pipelines[route] = Pipeline(route)
-        self._pipelines[route].add_cursor(cursor)
-
-    def _find_leader(self, sequence: Sequence, start: int) -> Cursor | None:
-        """Return another sequence's cursor that is already computing the block at `start`."""
-        depth = start // self._inventory.block_size
-        block = sequence.blocks[depth]
-        if block.reference_count == 1:
+        Return None if the sources already are `max_share` of the sent steps, or no row follows.
+        """
+        sent_steps = filter_steps(steps, *SENT_STATES)
+        # A row that cannot be chained waits behind every chained step.
+        max_count = 1 if pipeline.penalized_count else max(round(max_share * len(sent_steps)), 1)
+        if source_count >= min(max_count, len(sent_steps)):
             return None
-        for cursor in self.list_cursors():
-            if (
-                cursor.is_prefilling
-                and cursor.pipeline
-                and cursor.first_position // self._inventory.block_size <= depth
-                and cursor.sequence is not sequence
-                and cursor.sequence.blocks[depth : depth + 1] == [block]
-                # Mirrored sequences could otherwise wait for each other.
-                and not any(other.leader for other in self.cursors[cursor.sequence].values())
-            ):
-                return cursor
+        step = sent_steps[source_count]
+        if step.message.is_chainable and pipeline.queue_chained_rows(
+            step.step_id, step.list_sampled_chunks(), self._kv.block_size
+        ):
+            step.mark_scheduled_ahead()
+            return step
         return None
 
-    def _share_pipeline_depth(self) -> None:
-        """Divide each worker's steps in flight among the routes that cross it."""
-        self._has_load_changed = False
-        self._pipelines = {
-            route: pipeline
-            for route, pipeline in self._pipelines.items()
-            if pipeline.cursor_count or pipeline.steps
-        }
-        loads: Counter[int] = Counter()
-        for route, pipeline in self._pipelines.items():
-            loads.update(dict.fromkeys(route, pipeline.cursor_count))
-        for route, pipeline in self._pipelines.items():
-            share = pipeline.cursor_count / max(1, *map(loads.__getitem__, route))
-            pipeline.max_step_count = max(round(self._depth.value * share), 1)
-
-    def _anticipate_step(self, pipeline: Pipeline) -> bool:
-        step_id = pipeline.find_next_step()
-        if step_id is None or (step := self.steps.get(step_id)) is None:
-            return False
-        share = LOOKAHEAD_S / max(self._detector.step_latency_s, LOOKAHEAD_S / MAX_LOOKAHEAD_SHARE)
-        # A row that cannot be chained waits behind every chained step.
-        max_count = 1 if pipeline.penalized_count else round(share * pipeline.in_flight_count)
-        return (
-            step.message.is_chainable
-            and len(pipeline.anticipated_step_ids) < max(max_count, 1)
-            and pipeline.anticipate_step(step_id, self._inventory.block_size)
-        )
-
-    def _add_step(self, pipeline: Pipeline, token_budget: int, epoch: int) -> Step | ChainedStep:
+    def _create_step(self, pipeline: Pipeline, token_budget: int, epoch: int) -> ScheduledStep:
         chunks = pipeline.take_batch(token_budget)
-        step = self._builder.build_step(pipeline.route, chunks, epoch)
-        row_count = sum(chunk.end - chunk.start for chunk in chunks)
-        pipeline.steps[step.step_id] = chunks
-        self._detector.track_step(step.step_id, pipeline.route, row_count)
-        self._depth.record_step(row_count, len(step.sampling))
+        message = self._builder.build_step(pipeline.worker_ids, chunks, epoch)
+        step = ScheduledStep(message, pipeline.route, chunks)
+        self._steps.add_step(step)
+        self._depth.record_step(step.row_count, len(message.sampling))
         self._counters["steps"] += 1
-        self._counters["scheduled_tokens"] += row_count
-        if pipeline.anticipated_step_ids:
-            return pipeline.chain_step(step)
-        return self._start_step(pipeline, step)
-
-    def _start_step(self, pipeline: Pipeline, step: Step) -> Step:
-        self.steps[step.step_id] = IssuedStep(step, pipeline, pipeline.steps[step.step_id])
-        self._detector.start_step(step.step_id)
+        self._counters["scheduled_tokens"] += step.row_count
         return step
 
-    def _retire_step(self, pipeline: Pipeline, step_id: int, *, has_result: bool) -> list[Cursor]:
-        cursors = [chunk.cursor for chunk in pipeline.remove_step(step_id)]
-        self._detector.untrack_step(step_id, has_result=has_result)
-        if not has_result or any(not c.pipeline and c.sequence in self.cursors for c in cursors):
-            self._counters["repeated_steps"] += 1  # Abandoned, or hedged on another route.
-        return cursors
+    def _start_step(self, step: ScheduledStep) -> SendToWorker:
+        step.mark_sent(self._clock.now)
+        return SendToWorker(step.worker_ids[0], step.message)
 
-    def _abandon_step(self, pipeline: Pipeline, step_id: int) -> None:
-        self.steps.pop(step_id, None)
-        for cursor in self._retire_step(pipeline, step_id, has_result=False):
-            self._detach_cursor(cursor)
-        for step in pipeline.take_chained_steps(lambda chained: step_id in chained.sources):
-            self._abandon_step(pipeline, step.step_id)
+    # The parts of `update_from_output`
+
+    def _is_hedged(self, step: ScheduledStep) -> bool:
+        """Return whether one of the step's sequences has moved to another route meanwhile."""
+        running = self._cursors.sequences
+        return any(
+            chunk.cursor.pipeline is None and chunk.cursor.sequence in running
+            for chunk in step.chunks
+        )
+
+    def _is_awaited(self, chunk: Chunk) -> bool:
+        """Return whether the chunk's token is still needed. Another route may have been first."""
+        sequence = chunk.cursor.sequence
+        return sequence in self._cursors.sequences and chunk.end == len(sequence.tokens)
+
+    def _apply_output(self, sequence: Sequence, output: Output) -> None:
+        decision = self._output_policy.add_output(sequence, output)
+        if isinstance(decision, Output):
+            self._append_token(sequence, decision)
+        elif decision is Verdict.MISMATCH:
+            logger.warning("the routes of a session disagree; recomputing its KV")
+            self._counters["disputed_tokens"] += 1
+            self._kv.invalidate_sequence(sequence)
+            self.restart_sequences([sequence])
+
+    def _append_token(self, sequence: Sequence, output: Output) -> None:
+        finish_reason = sequence.append_token(output.token_id)
+        self._assignments.record_token(sequence, output)
+        if finish_reason:
+            self._assignments.record_finish(self.stop_sequence(sequence), finish_reason)
+        else:
+            self._kv.blocks.extend_sequence(sequence)
+            self._cursors.queue_next_token(sequence)
+
+    def _repeat_unmasked_rows(self, step: ScheduledStep, result: StepResult) -> dict[int, Chunk]:
+        """Run the rows again that were sampled without their mask. Return them by output index."""
+        if not result.mask_positions:
+            return {}
+        unmasked_chunks = {
+            index: chunk
+            for index, chunk in enumerate(step.list_sampled_chunks())
+            if not result.has_output(index, chunk.end - 1)
+        }
+        later_steps = self._steps.get_route_steps(step.route)
+        for index, chunk in unmasked_chunks.items():
+            source = PendingOutput(step.step_id, index)
+            is_repeated = any(later.repeat_source_row(source) for later in later_steps)
+            if pipeline := chunk.cursor.pipeline:
+                if is_repeated:
+                    pipeline.rewind_cursor(chunk.cursor, chunk.end)
+                elif self._is_awaited(chunk):
+                    pipeline.rewind_cursor(chunk.cursor, chunk.end - 1)
+        return unmasked_chunks
+
+    def _apply_mask_status(self, chunk: Chunk, status: int) -> None:
+        if status == MaskStatus.UNKNOWN:
+            chunk.cursor.encoder.reset_constraint()
+        elif status == MaskStatus.FAILED:
+            self.fail_sequence(chunk.cursor.sequence, "its grammar yields no token mask")

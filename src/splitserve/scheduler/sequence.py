@@ -8,8 +8,9 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from splitserve.placement.topology import Route
 from splitserve.protocol.session import FinishReason, SessionRequest
-from splitserve.protocol.worker import BlockHeader, Route
+from splitserve.protocol.worker import BlockHeader
 
 
 @dataclass(slots=True, eq=False)
@@ -36,9 +37,9 @@ class Output(NamedTuple):
     """One route's result for a sequence's next token."""
 
     token_id: int
-    lane: int
+    replica_index: int  # Of the cursor.
     route: Route
-    digests: tuple[int, ...]  # Of each hop's output, if the step was traced.
+    digests: tuple[int, ...]  # Of each stage's output, if the step was traced.
     logprobs: bytes = b""
 
 
@@ -56,14 +57,11 @@ class Sequence:
         self.has_long_sampling = self.has_penalties or bool(request.sampling.logit_bias)
         self.is_constrained = bool(request.sampling.grammar)
         self.logprob_bytes = request.sampling.logprob_bytes
-        self.last_logprobs = b""  # Of the last token, if this run generated it.
         self.prompt_length = len(self.tokens)
         self.max_length = self.prompt_length + request.max_tokens
         self.tokens.extend(generated)
         self.blocks: list[Block] = []
         self.inputs_digest = b""  # Cached by the group's `BlockManager`.
-        self.lane_outputs: dict[int, Output] = {}  # These two are for `Replication.VERIFY`.
-        self.disputed_outputs: list[Output] = []
         self._stop_token_ids = request.stop_token_ids
 
     def count_max_blocks(self, block_size: int) -> int:
@@ -71,11 +69,12 @@ class Sequence:
         return math.ceil((self.max_length - 1) / block_size)
 
     @property
-    def position(self) -> int:
+    def output_count(self) -> int:
         return len(self.tokens) - self.prompt_length
 
-    @property
-    def finish_reason(self) -> FinishReason | None:
-        if self.position and self.tokens[-1] in self._stop_token_ids:
+    def append_token(self, token_id: int) -> FinishReason | None:
+        """Append a generated token, and return the finish reason if it is the last."""
+        self.tokens.append(token_id)
+        if token_id in self._stop_token_ids:
             return "stop"
         return "length" if len(self.tokens) >= self.max_length else None

@@ -5,29 +5,28 @@ import secrets
 import socket
 import time
 from collections import defaultdict
-from collections.abc import Callable
 from functools import partial
-from typing import Any
 
 from splitserve.clock import TICK_INTERVAL_S
 from splitserve.heap_reserve import HeapReserve
-from splitserve.protocol.scheduler import GroupEvent, ProcessReady, StartGroup, ToGroup
+from splitserve.protocol.scheduler import ProcessReady, StartGroup, ToGroup
 from splitserve.protocol.validation import InvalidMessageError
 from splitserve.protocol.worker import AttachScheduler, ControlMessage, Done, WorkerEvent
 from splitserve.rpc.connection import Connection, RemoteError
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.frame import Envelope
 from splitserve.rpc.tls import Credentials
-from splitserve.scheduler.core import GroupCore
+from splitserve.scheduler import interface as events
+from splitserve.scheduler.core import SchedulerCore
 from splitserve.scheduler.kv.identity import GENERATION_OFFSET_BITS
 
 GROUP_RESERVED_BYTES = 24 * 2**20  # The inventories and prompts of 200 long sessions.
 
 
 class GroupServer:
-    """Implements `GroupEffects`, and handles the connection to the coordinator."""
+    """Executes the effects of a `SchedulerCore`, and handles the connection to the coordinator."""
 
-    core: GroupCore
+    core: SchedulerCore
     _coordinator: Connection
     tasks: asyncio.TaskGroup
     _result: asyncio.Future[None]
@@ -35,7 +34,6 @@ class GroupServer:
     def __init__(self, credentials: Credentials | None) -> None:
         self.endpoint = Endpoint(WorkerEvent | Done, credentials)
         self._links: dict[int, SchedulerLink] = {}
-        self._outgoing: defaultdict[Connection, list[ControlMessage]] = defaultdict(list)
         self._reserve = HeapReserve(GROUP_RESERVED_BYTES)
 
     async def run(self, coordinator_socket: socket.socket) -> None:
@@ -51,15 +49,12 @@ class GroupServer:
         except* EOFError:
             pass
 
-    def call_core(self, handler: Callable[..., None], *arguments: Any) -> None:
-        """An internal error ends the process, and with it the term."""
+    def dispatch_event(self, event: events.Event) -> None:
+        """Pass an event to the core. An internal error ends the process, and with it the term."""
         if self._result.done():
             return
         try:
-            handler(*arguments, time.monotonic())
-            for connection, messages in self._outgoing.items():
-                connection.send_messages(messages)
-            self._outgoing.clear()
+            self._execute_effects(self.core.handle_event(event, time.monotonic()))
         except InvalidMessageError:
             raise
         except Exception as error:
@@ -73,38 +68,39 @@ class GroupServer:
 
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
         if isinstance(envelope.message, StartGroup):
-            self.call_core(self._start_group, envelope.message)
+            self._start_group(envelope.message)
         else:
-            self.call_core(self.core.handle_commands, envelope.message)
-            self.endpoint.epoch = self.core.members.epoch
+            self.dispatch_event(envelope.message)
+            self.endpoint.epoch = self.core.workers.epoch
 
     def handle_close(self, connection: Connection) -> None:
         if not self._result.done():
             self._result.set_exception(EOFError())
 
-    # GroupEffects
+    def _execute_effects(self, effects: list[events.Effect]) -> None:
+        outgoing: defaultdict[Connection, list[ControlMessage]] = defaultdict(list)
+        for effect in effects:
+            match effect:
+                case events.SendToWorker():
+                    if connection := self._links[effect.worker_id].connection:
+                        outgoing[connection].append(effect.message)
+                case events.SendToCoordinator(message):
+                    self._coordinator.send_message(message)
+                case events.ConnectWorker(worker_id, address, attachment):
+                    self._links[worker_id] = SchedulerLink(self, worker_id, address, attachment)
+                case events.ReleaseWorker(worker_id):
+                    self._links.pop(worker_id).close()
+        for connection, messages in outgoing.items():
+            connection.send_messages(messages)
 
-    def connect_worker(self, worker_id: int, address: str, attachment: AttachScheduler) -> None:
-        self._links[worker_id] = SchedulerLink(self, worker_id, address, attachment)
-
-    def release_worker(self, worker_id: int) -> None:
-        self._links.pop(worker_id).close()
-
-    def send_to_worker(self, worker_id: int, message: ControlMessage) -> None:
-        if connection := self._links[worker_id].connection:
-            self._outgoing[connection].append(message)
-
-    def send_to_coordinator(self, message: GroupEvent) -> None:
-        self._coordinator.send_message(message)
-
-    def _start_group(self, start: StartGroup, monotonic_s: float) -> None:
+    def _start_group(self, start: StartGroup) -> None:
         self._reserve.release_reserve()
-        self.core = GroupCore(start, secrets.randbits(GENERATION_OFFSET_BITS), self, monotonic_s)
+        self.core = SchedulerCore(start, secrets.randbits(GENERATION_OFFSET_BITS), time.monotonic())
         self.tasks.create_task(self._send_ticks())
 
     async def _send_ticks(self) -> None:
         while True:
-            self.call_core(self.core.handle_tick)
+            self.dispatch_event(events.Tick())
             await asyncio.sleep(TICK_INTERVAL_S)
 
 
@@ -131,10 +127,9 @@ class SchedulerLink:
         self._server.tasks.create_task(self._attach_scheduler(connection))
 
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
-        server = self._server
         if connection is self.connection and not isinstance(envelope.message, Done):
             try:
-                server.call_core(server.core.handle_worker_message, self._worker_id, envelope)
+                self._server.dispatch_event(events.WorkerMessage(self._worker_id, envelope))
             except InvalidMessageError as error:
                 connection.close(f"it sent an invalid {type(envelope.message).__name__}: {error}")
 
@@ -149,8 +144,8 @@ class SchedulerLink:
             connection.close(str(error))  # `_report_failure` follows.
         if connection.is_open and not self._is_closed:
             self.connection = connection
-            self._server.call_core(self._server.core.handle_connection, self._worker_id)
+            self._server.dispatch_event(events.WorkerConnected(self._worker_id))
 
     def _report_failure(self, reason: str) -> None:
         if not self._is_closed:
-            self._server.call_core(self._server.core.handle_disconnection, self._worker_id, reason)
+            self._server.dispatch_event(events.WorkerDisconnected(self._worker_id, reason))

@@ -6,6 +6,7 @@ worker long before that, so their waiting time counts as load too. See journal/b
 """
 
 from collections import defaultdict
+from typing import NamedTuple
 
 from splitserve.clock import Clock, IntervalTimer
 from splitserve.protocol.worker import Report
@@ -22,6 +23,11 @@ MAX_DEPTH_PER_SHARD = 2
 MIN_DECODE_SHARE = 0.75
 
 
+class _Sample(NamedTuple):
+    ended_at: float
+    busy_s: float  # The device time since the previous sample.
+
+
 class PipelineDepth:
     def __init__(self, clock: Clock, shard_count: int, fixed_depth: int | None) -> None:
         self.value = self._default_value = fixed_depth or shard_count * DEFAULT_DEPTH_PER_SHARD
@@ -29,8 +35,8 @@ class PipelineDepth:
         self._max_value = fixed_depth or shard_count * MAX_DEPTH_PER_SHARD
         self._clock = clock
         self._timer = IntervalTimer(clock, ADJUSTMENT_INTERVAL_S)
-        self._reports: defaultdict[int, list[tuple[float, float]]] = defaultdict(list)
-        self._wait_s = self._busy_s = 0.0
+        self._samples: defaultdict[int, list[_Sample]] = defaultdict(list)  # By worker id.
+        self._wait_s = 0.0
         self._step_count = self._row_count = self._output_count = 0
 
     def record_step(self, row_count: int, output_count: int) -> None:
@@ -40,29 +46,31 @@ class PipelineDepth:
 
     def record_report(self, worker_id: int, report: Report) -> None:
         busy_s = sum(step.duration_us for step in report.finished_steps) / 1e6
-        self._busy_s += busy_s
         self._wait_s += sum(step.wait_us for step in report.finished_steps) / 1e6
-        self._reports[worker_id].append((self._clock.now - report.running_us / 1e6, busy_s))
+        self._samples[worker_id].append(_Sample(self._clock.now - report.running_us / 1e6, busy_s))
 
     def adjust_if_due(self) -> bool:
         if not self._timer.restart_if_due():
             return False
-        utilization = max(map(_compute_utilization, self._reports.values()), default=0)
+        utilization = max(map(_compute_utilization, self._samples.values()), default=0)
         if utilization and self._output_count > MIN_DECODE_SHARE * self._row_count:
             # More steps are smaller only while each has several decode rows to divide.
             max_growth = MAX_GROWTH if self._output_count > 2 * self._step_count else 1
-            load = utilization + WAIT_WEIGHT * self._wait_s / self._busy_s
+            busy_s = sum(sample.busy_s for samples in self._samples.values() for sample in samples)
+            load = utilization + WAIT_WEIGHT * self._wait_s / busy_s
             growth = (TARGET_LOAD / load) ** ADJUSTMENT_GAIN
             value = self.value * min(max(growth, MIN_GROWTH), max_growth)
             self.value = min(max(value, self._min_value), self._max_value)
         else:
             self.value = (self.value + self._default_value) / 2
-        self._reports.clear()
-        self._wait_s = self._busy_s = 0.0
+        self._samples.clear()
+        self._wait_s = 0.0
         self._step_count = self._row_count = self._output_count = 0
         return True
 
 
-def _compute_utilization(reports: list[tuple[float, float]]) -> float:
-    elapsed_s = reports[-1][0] - reports[0][0]
-    return min(sum(busy_s for _, busy_s in reports[1:]) / elapsed_s, 1) if elapsed_s > 0 else 0
+def _compute_utilization(samples: list[_Sample]) -> float:
+    elapsed_s = samples[-1].ended_at - samples[0].ended_at
+    if elapsed_s <= 0:
+        return 0
+    return min(sum(sample.busy_s for sample in samples[1:]) / elapsed_s, 1)

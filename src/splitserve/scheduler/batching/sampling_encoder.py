@@ -6,37 +6,56 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from splitserve.protocol.worker import ConstraintDelta, SamplingDelta
-from splitserve.scheduler.batching.pipeline import Cursor
+from splitserve.scheduler.sequence import Sequence
 
 
-def encode_sampling_delta(cursor: Cursor) -> SamplingDelta:
-    """Return the delta for the cursor's next sampled row. Call it once per row, in step order.
+class SamplingEncoder:
+    """Tracks what one route's last worker has cached for a sequence.
 
-    A key is a hash chain over the deltas, so in every term it names exactly one record. Any retry
-    replaces the cursor, and so starts again from the whole record.
+    Each sampled row is encoded once, in step order. A retry replaces the cursor with its encoder,
+    and so starts again from the whole record.
     """
-    sequence, base_key = cursor.sequence, cursor.sampling_key
-    start = sequence.prompt_length if base_key is None else cursor.sampling_token_count
-    data = sequence.tokens[start:].tobytes() if sequence.has_penalties else b""
-    if base_key is None:
-        if not sequence.request.sampling.repetition_window:  # Sorted ids compress better.
-            data = np.sort(np.frombuffer(data, np.int32)).tobytes()
-        data = zlib.compress(sequence.sampling + data, level=1)
-        # A delta consumes its base, so equal records of two cursors need different keys.
-        key = xxh3_64_intdigest(f"{sequence.tag},{cursor.lane},".encode() + data)
-    else:
-        key = xxh3_64_intdigest(base_key.to_bytes(8, "little") + data)
-    cursor.sampling_key, cursor.sampling_token_count = key, len(sequence.tokens)
-    return SamplingDelta(key, base_key, data)
 
+    def __init__(self, sequence: Sequence, replica_index: int) -> None:
+        self._sequence = sequence
+        self._replica_index = replica_index
+        self._sampling_key: int | None = None  # Of the last `SamplingDelta`,
+        self._sampling_end = sequence.prompt_length  # and the sequence's length at that time.
+        self._constraint_key: int | None = None  # Likewise for the last `ConstraintDelta`.
+        self._constraint_end = 0
 
-def encode_constraint_delta(cursor: Cursor, step_id: int) -> ConstraintDelta:
-    """Return the delta for the cursor's next sampled row. Call it once per row, in step order."""
-    sequence, start, grammar = cursor.sequence, cursor.constraint_token_count, None
-    if cursor.constraint_key is None:
-        # A late step of an earlier cursor must not reach this state.
-        name = f"{step_id},{sequence.tag},{cursor.lane},".encode() + sequence.inputs_digest
-        cursor.constraint_key, start = xxh3_64_intdigest(name), sequence.prompt_length
-        grammar = zlib.compress(sequence.request.sampling.grammar.encode(), level=1)
-    cursor.constraint_token_count = len(sequence.tokens)
-    return ConstraintDelta(cursor.constraint_key, start, sequence.tokens[start:].tobytes(), grammar)
+    def encode_sampling_delta(self) -> SamplingDelta:
+        """Return the delta for the next sampled row.
+
+        Its key is a hash chain over the deltas, so in every term it names exactly one record.
+        """
+        sequence, base_key = self._sequence, self._sampling_key
+        data = sequence.tokens[self._sampling_end :].tobytes() if sequence.has_penalties else b""
+        if base_key is None:
+            if not sequence.request.sampling.repetition_window:  # Sorted ids compress better.
+                data = np.sort(np.frombuffer(data, np.int32)).tobytes()
+            data = zlib.compress(sequence.sampling + data, level=1)
+            # A delta consumes its base, so equal records of two cursors need different keys.
+            key = xxh3_64_intdigest(f"{sequence.tag},{self._replica_index},".encode() + data)
+        else:
+            key = xxh3_64_intdigest(base_key.to_bytes(8, "little") + data)
+        self._sampling_key, self._sampling_end = key, len(sequence.tokens)
+        return SamplingDelta(key, base_key, data)
+
+    def encode_constraint_delta(self, step_id: int) -> ConstraintDelta:
+        """Return the grammar's new tokens for the next sampled row, which is in step `step_id`."""
+        sequence, start = self._sequence, self._constraint_end
+        grammar = None
+        if self._constraint_key is None:
+            # A late step of an earlier cursor must not reach this state.
+            name = f"{step_id},{sequence.tag},{self._replica_index},".encode()
+            self._constraint_key = xxh3_64_intdigest(name + sequence.inputs_digest)
+            start = sequence.prompt_length
+            grammar = zlib.compress(sequence.request.sampling.grammar.encode(), level=1)
+        self._constraint_end = len(sequence.tokens)
+        token_ids = sequence.tokens[start:].tobytes()
+        return ConstraintDelta(self._constraint_key, start, token_ids, grammar)
+
+    def reset_constraint(self) -> None:
+        """Send the grammar and all generated tokens again, because the worker has lost them."""
+        self._constraint_key = None

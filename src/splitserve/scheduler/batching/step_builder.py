@@ -1,53 +1,10 @@
-"""Turns a micro-batch into a `Step`, and its `StepResult` into one output per sampled chunk."""
+"""Encodes a micro-batch as a `Step`."""
 
 from array import array
-from dataclasses import dataclass
 
 from splitserve.protocol.ids import generate_ids
-from splitserve.protocol.validation import InvalidMessageError
-from splitserve.protocol.worker import SEGMENT, Route, SamplingDelta, Step, StepResult, pack_records
-from splitserve.scheduler.batching.pipeline import Chunk, Pipeline
-from splitserve.scheduler.batching.sampling_encoder import (
-    encode_constraint_delta,
-    encode_sampling_delta,
-)
-from splitserve.scheduler.sequence import Output
-
-
-@dataclass(slots=True)
-class IssuedStep:
-    message: Step
-    pipeline: Pipeline
-    chunks: list[Chunk]
-
-    def list_logprob_sizes(self) -> list[int]:
-        sequences = (chunk.cursor.sequence for chunk in self.chunks if chunk.is_sampled)
-        return [sequence.logprob_bytes for sequence in sequences if sequence.logprob_bytes]
-
-    def decode_outputs(self, result: StepResult) -> list[tuple[Chunk, Output]]:
-        chunks = [chunk for chunk in self.chunks if chunk.is_sampled]
-        token_ids, trace = array("i", result.outputs), array("Q", result.trace or b"")
-        if len(token_ids) != len(chunks):
-            raise InvalidMessageError(f"{len(token_ids)} outputs, expected {len(chunks)}")
-        outputs, route, logprobs, end = [], self.message.route, result.logprobs or b"", 0
-        for index, chunk in enumerate(chunks):
-            start, end = end, end + chunk.cursor.sequence.logprob_bytes
-            digests = tuple(trace[index :: len(chunks)])
-            output = Output(
-                token_ids[index], chunk.cursor.lane, route, digests, logprobs[start:end]
-            )
-            if result.has_output(index, chunk.end - 1):
-                outputs.append((chunk, output))
-        if end != len(logprobs):
-            raise InvalidMessageError(f"logprobs has {len(logprobs)} bytes, expected {end}")
-        return outputs
-
-    def list_unmasked_chunks(self, result: StepResult) -> list[tuple[int, Chunk]]:
-        """Return the constrained chunks whose outputs are invalid, with their output indices."""
-        if not result.mask_positions:
-            return []
-        chunks = enumerate(chunk for chunk in self.chunks if chunk.is_sampled)
-        return [(i, chunk) for i, chunk in chunks if not result.has_output(i, chunk.end - 1)]
+from splitserve.protocol.worker import SEGMENT, SamplingDelta, Step, pack_records
+from splitserve.scheduler.batching.pipeline import Chunk
 
 
 class StepBuilder:
@@ -58,7 +15,7 @@ class StepBuilder:
         self._block_size = block_size
         self._step_ids = generate_ids(term)
 
-    def build_step(self, route: Route, chunks: list[Chunk], epoch: int) -> Step:
+    def build_step(self, worker_ids: tuple[int, ...], chunks: list[Chunk], epoch: int) -> Step:
         step_id, constraints = next(self._step_ids), {}
         headers, segments, inputs = [], [], array("i")
         sampling: list[bytes | SamplingDelta] = []
@@ -72,9 +29,11 @@ class StepBuilder:
             )
             if is_sampled:
                 if sequence.is_constrained:
-                    constraints[len(sampling)] = encode_constraint_delta(cursor, step_id)
-                is_long = sequence.has_long_sampling
-                sampling.append(encode_sampling_delta(cursor) if is_long else sequence.sampling)
+                    constraints[len(sampling)] = cursor.encoder.encode_constraint_delta(step_id)
+                if sequence.has_long_sampling:
+                    sampling.append(cursor.encoder.encode_sampling_delta())
+                else:
+                    sampling.append(sequence.sampling)
             while position < end:
                 depth, offset = divmod(position, self._block_size)
                 header = sequence.blocks[depth].header
@@ -87,7 +46,7 @@ class StepBuilder:
         return Step(
             step_id,
             epoch,
-            route,
+            worker_ids,
             headers,
             pack_records(segments, SEGMENT),
             sampling,

@@ -89,7 +89,7 @@ class RoundTripEstimate:
 
 @dataclass(slots=True)
 class WorkerHealth:
-    shard: int
+    shards: frozenset[int]  # Those of its replicas.
     health_state: HealthState = field(default_factory=HealthState)
     round_trip: RoundTripEstimate = field(default_factory=RoundTripEstimate)
     step_time: DurationEstimate = field(default_factory=DurationEstimate)
@@ -100,7 +100,7 @@ class WorkerHealth:
     failure_backoff_s: float = 0.0  # Doubles while the device fails every step that it is given.
     failed_until: float = -math.inf
 
-    def get_silence(self, now: float) -> float:
+    def get_poll_age(self, now: float) -> float:
         """Return the age of the oldest unanswered poll, in seconds."""
         return now - next(iter(self.open_polls.values()), now)
 

@@ -3,7 +3,7 @@
 After a failure, each sequence of the step is isolated: it runs in steps of its own until it has
 passed the failed position. A probe step on the same route is the control. If the probe fails too,
 the worker is at fault, and no sequence is charged. If it succeeds, each sequence that has failed
-alone is charged one retry, and moves to another copy of the shard if there is one.
+alone is charged one retry, and moves to another replica of the shard if there is one.
 """
 
 from collections import Counter
@@ -11,7 +11,6 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from splitserve.protocol.worker import Route
 from splitserve.scheduler.batching.pipeline import Chunk
 from splitserve.scheduler.sequence import Sequence
 
@@ -54,14 +53,14 @@ class IsolationTable:
         if is_alone and isolation.uncharged_failure is None:
             isolation.uncharged_failure = _Failure(worker_id, now)
 
-    def charge_failures(self, route: Route, probed_at: float) -> list[Sequence]:
+    def charge_failures(self, worker_ids: tuple[int, ...], probed_at: float) -> list[Sequence]:
         """Apply a successful probe. Return the sequences whose `RETRY_BUDGET` is exhausted."""
         exhausted = []
         for sequence, isolation in self._isolations.items():
             failure = isolation.uncharged_failure
             if failure and failure.failed_at <= probed_at:
                 isolation.uncharged_failure = None
-                if failure.worker_id in route:
+                if failure.worker_id in worker_ids:
                     isolation.failure_counts[failure.worker_id] += 1
                 if isolation.failure_counts.total() >= RETRY_BUDGET:
                     exhausted.append(sequence)

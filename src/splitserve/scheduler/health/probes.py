@@ -1,25 +1,30 @@
 """Probe steps: one greedy row that belongs to no session, to test a route from end to end."""
 
 from array import array
+from collections.abc import Collection
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from splitserve.clock import Clock
+from splitserve.clock import Clock, IntervalTimer
+from splitserve.placement.topology import Route, get_worker_ids
 from splitserve.protocol.session import SessionRequest
-from splitserve.protocol.worker import Route, Step
+from splitserve.protocol.worker import Step
 from splitserve.scheduler.batching.pipeline import Chunk, Cursor
 from splitserve.scheduler.batching.step_builder import StepBuilder
+from splitserve.scheduler.interface import SendToWorker
 from splitserve.scheduler.kv.block_manager import BlockManager
 from splitserve.scheduler.kv.prefix_index import PrefixMatch
 from splitserve.scheduler.sequence import Sequence
 from splitserve.tensor.sampling import SamplingParams
 
 PROBE_TAG = 0  # No session has it.
+PROBE_INTERVAL_S = 0.5
 
 
 class Probe(NamedTuple):
     route: Route
+    worker_ids: tuple[int, ...]
     sequence: Sequence
     sent_at: float
 
@@ -32,23 +37,32 @@ class ProbeTable:
         self._blocks = blocks
         self._builder = builder
         self._probes: dict[int, Probe] = {}  # By step id.
+        self._requested_routes: dict[Route, None] = {}
+        self._timer = IntervalTimer(clock, PROBE_INTERVAL_S)
 
     def has_probe(self, route: Route) -> bool:
         return any(probe.route == route for probe in self._probes.values())
 
-    def create_probe(self, route: Route, epoch: int, running: Sequence | None) -> Step:
-        """Return a step for `route[0]`. In a full pool, it repeats position 0 of `running`."""
-        if running and self._blocks.available_count == 0:
-            sequence = _create_sequence(running.tokens[0])
-            self._blocks.allocate_sequence(sequence, PrefixMatch(running.blocks[:1], None, 0))
-        else:
-            sequence = _create_sequence(0)
-            self._blocks.allocate_sequence(sequence, PrefixMatch([], None, 0))
-            self._blocks.invalidate_blocks(sequence.blocks)  # Keeps it out of the prefix cache.
-        chunk = Chunk(Cursor(sequence, lane=0), start=0, end=1, is_sampled=True)
-        step = replace(self._builder.build_step(route, [chunk], epoch), is_chainable=False)
-        self._probes[step.step_id] = Probe(route, sequence, self._clock.now)
-        return step
+    def request_probe(self, route: Route) -> None:
+        self._requested_routes[route] = None
+
+    def request_periodic_probes(self, routes: list[Route]) -> None:
+        """Request a probe of each route, at most once per `PROBE_INTERVAL_S`."""
+        if self._timer.restart_if_due():
+            self._requested_routes.update(dict.fromkeys(routes))
+
+    def start_requested_probes(
+        self, epoch: int, running: Collection[Sequence]
+    ) -> list[SendToWorker]:
+        """Return a step for each requested route that has no probe in flight."""
+        messages = []
+        while self._requested_routes:
+            route, _ = self._requested_routes.popitem()
+            if not self.has_probe(route):
+                latest_sequence = list(running)[-1] if running else None
+                step = self._create_probe(route, epoch, latest_sequence)
+                messages.append(SendToWorker(step.route[0], step))
+        return messages
 
     def pop_probe(self, step_id: int) -> Probe | None:
         """End a probe. Return None if `step_id` is not that of a probe in flight."""
@@ -62,9 +76,25 @@ class ProbeTable:
                 self.pop_probe(step_id)
 
     def abandon_worker(self, worker_id: int) -> None:
+        self._requested_routes.clear()
         for step_id, probe in list(self._probes.items()):
-            if worker_id in probe.route:
+            if worker_id in probe.worker_ids:
                 self.pop_probe(step_id)
+
+    def _create_probe(self, route: Route, epoch: int, running: Sequence | None) -> Step:
+        """Return a step for `route[0]`. In a full pool, it repeats position 0 of `running`."""
+        if running and self._blocks.available_count == 0:
+            sequence = _create_sequence(running.tokens[0])
+            self._blocks.allocate_sequence(sequence, PrefixMatch(running.blocks[:1], None, 0))
+        else:
+            sequence = _create_sequence(0)
+            self._blocks.allocate_sequence(sequence, PrefixMatch([], None, 0))
+            self._blocks.invalidate_blocks(sequence.blocks)  # Keeps it out of the prefix cache.
+        chunk = Chunk(Cursor(sequence, replica_index=0), start=0, end=1, is_sampled=True)
+        worker_ids = get_worker_ids(route)
+        step = replace(self._builder.build_step(worker_ids, [chunk], epoch), is_chainable=False)
+        self._probes[step.step_id] = Probe(route, worker_ids, sequence, self._clock.now)
+        return step
 
 
 def _create_sequence(token_id: int) -> Sequence:

@@ -10,6 +10,7 @@ from splitserve.protocol.worker import Report
 MIN_PROGRESS_TIMEOUT_S = 3.0  # Above the 2 s after which a silent worker is down and is named.
 LATENCY_FACTOR = 4
 DEVICE_TIME_FACTOR = 8  # Per shard. A step may queue behind abandoned steps on each device.
+NO_PROGRESS_OUTAGE = "the workers answer polls but complete no steps; check their links"
 
 
 class ProgressMonitor:
@@ -27,6 +28,10 @@ class ProgressMonitor:
         self._updated_at = clock.now
         self._waited_s = 0.0
         self._max_device_time_s = 0.0  # Of one step, since the last progress.
+
+    @property
+    def outage(self) -> str | None:
+        return NO_PROGRESS_OUTAGE if self.is_stalled else None
 
     def record_progress(self) -> None:
         self.is_stalled = False

@@ -98,7 +98,7 @@ class BlockManager:
 
     def invalidate_all_blocks(self) -> None:
         """Invalidate every existing generation, including those that are not adopted yet."""
-        self.generations.min_valid = self.generations.next_generation
+        self.generations.invalidate_generations()
         self.invalidate_blocks(self.list_blocks())
 
     def invalidate_blocks(self, blocks: Iterable[Block]) -> None:

@@ -47,6 +47,10 @@ class GenerationCounter:
         self.next_generation += 1
         return self.next_generation - 1
 
+    def invalidate_generations(self) -> None:
+        """Mark the KV of every generation so far as possibly wrong."""
+        self.min_valid = self.next_generation
+
     def exclude_generation(self, generation: int) -> None:
         """Never allocate `generation`, which a worker already holds."""
         if generation >= self.next_generation:

@@ -28,12 +28,13 @@ class BlockScan:
                 del self.headers[first.block]
                 self._inventory.reset_block(first.block, 0)
 
-    def is_finished(self, now: float, *, has_route: bool, has_all_inventories: bool) -> bool:
-        """Once a route exists, wait only briefly for the other copies."""
+    def record_availability(self, now: float, *, has_route: bool) -> None:
         if not has_route:
             self._unroutable_at = now
-            return False
-        return has_all_inventories or now - self._unroutable_at > STRAGGLER_TIMEOUT_S
+
+    def has_timed_out(self, now: float) -> bool:
+        """Return whether a route has existed for too long to wait for the other replicas."""
+        return now - self._unroutable_at > STRAGGLER_TIMEOUT_S
 
     def _add_header(self, header: BlockHeader) -> None:
         known = self.headers.get(header.block)

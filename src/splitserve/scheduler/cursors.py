@@ -1,0 +1,226 @@
+"""Places each running sequence on a route, and moves it when that route fails.
+
+There is one rule: a sequence's next rows start at the lowest count of computed tokens along its
+route. Prefill, decode, failover and the rebuild of a lost shard all follow from it.
+"""
+
+from collections import Counter
+from collections.abc import KeysView, ValuesView
+
+from splitserve.clock import Clock
+from splitserve.placement.replication import ReplicationPolicy
+from splitserve.placement.topology import ReplicaId, Route
+from splitserve.scheduler.batching.pipeline import Cursor, Pipeline
+from splitserve.scheduler.health.isolation import IsolationTable
+from splitserve.scheduler.kv.inventory import KvInventory
+from splitserve.scheduler.router import Router
+from splitserve.scheduler.sequence import Sequence
+from splitserve.scheduler.steps import StepTable
+
+REBALANCE_INTERVAL_S = 0.25  # How often a sequence tries to return to its preferred route.
+# Short prompts go first, but a prompt is overtaken for no longer than this per token.
+PREFILL_AGING_S = 0.002
+
+
+class CursorTable:
+    """Owns the router, the cursors of the running sequences and the pipeline of each route."""
+
+    def __init__(
+        self,
+        clock: Clock,
+        policy: ReplicationPolicy,
+        router: Router,
+        inventory: KvInventory,
+        isolation: IsolationTable,
+        steps: StepTable,
+        counters: Counter[str],
+    ) -> None:
+        self.router = router
+        self.router_version = 0
+        self._clock = clock
+        self._policy = policy
+        self._inventory = inventory
+        self._isolation = isolation
+        self._steps = steps
+        self._counters = counters
+        # By sequence and replica index. The sequence that is longest without a token comes first.
+        self._cursors: dict[Sequence, dict[int, Cursor]] = {}
+        self.sequences: KeysView[Sequence] = self._cursors.keys()
+        self._pipelines: dict[Route, Pipeline] = {}
+        self.pipelines: ValuesView[Pipeline] = self._pipelines.values()
+        self._sequence_counts = [0] * len(router.preferred_routes)  # By replica index.
+        self._shared_depth: float | None = None  # None if the load has changed since.
+        self._reroute_at: float | None = None
+
+    def list_cursors(self) -> list[Cursor]:
+        return [cursor for cursors in self._cursors.values() for cursor in cursors.values()]
+
+    def prefers_replica_index(self, sequence: Sequence, replica_index: int) -> bool:
+        return replica_index in self._cursors[sequence]
+
+    def count_rebuilding_sequences(self) -> int:
+        """Return how many answers are interrupted until their KV is recomputed."""
+        return sum(
+            any(cursor.is_prefilling or cursor.prefill_owner for cursor in cursors.values())
+            for sequence, cursors in self._cursors.items()
+            if sequence.output_count
+        )
+
+    def is_replica_used(self, replica_id: ReplicaId) -> bool:
+        return any(replica_id in item.route and self._is_active(item) for item in self.pipelines)
+
+    # Sequences
+
+    def add_sequence(self, sequence: Sequence) -> None:
+        self._cursors[sequence] = {}
+        for replica_index in self._policy.choose_replica_indices(self._sequence_counts):
+            self._sequence_counts[replica_index] += 1
+            self._route_cursor(Cursor(sequence, replica_index))
+
+    def remove_sequence(self, sequence: Sequence) -> None:
+        self._isolation.release_sequence(sequence)
+        for cursor in self._cursors.pop(sequence).values():
+            self._sequence_counts[cursor.replica_index] -= 1
+            self.detach_cursor(cursor)
+
+    def queue_next_token(self, sequence: Sequence) -> None:
+        """Queue the token just appended to `sequence`, on its preferred route if possible."""
+        cursors = self._cursors[sequence] = self._cursors.pop(sequence)
+        for replica_index, cursor in cursors.items():
+            if pipeline := cursor.pipeline:
+                pipeline.requeue_cursor(cursor)
+                is_due = self._clock.now - cursor.routed_at > REBALANCE_INTERVAL_S
+                if is_due and pipeline.route != self.router.preferred_routes[replica_index]:
+                    self._route_cursor(cursor)
+
+    def end_isolation(self, cursor: Cursor) -> None:
+        self._isolation.release_sequence(cursor.sequence)
+        cursor.end_isolation()
+
+    def detach_cursor(self, cursor: Cursor) -> None:
+        """Take a cursor off its route until the next rerouting."""
+        if cursor.pipeline:
+            cursor.pipeline.remove_cursor(cursor)
+        self._shared_depth = None
+
+    def detach_worker(self, worker_id: int) -> None:
+        for cursor in self.list_cursors():
+            if cursor.pipeline and worker_id in cursor.pipeline.worker_ids:
+                self.detach_cursor(cursor)
+
+    # Routes
+
+    def set_router(self, router: Router, reroute_delay_s: float) -> None:
+        self.router = router
+        self.router_version += 1
+        self.request_reroute(reroute_delay_s)
+
+    def request_reroute(self, delay_s: float) -> None:
+        if self._reroute_at is None:
+            self._reroute_at = self._clock.now + delay_s
+
+    def reroute_if_due(self) -> None:
+        """Move sequences off suspect routes. Their steps stay valid, and the first result wins."""
+        if self._reroute_at is None or self._clock.now < self._reroute_at:
+            return
+        self._reroute_at = None
+        avoided = {item for item in self.pipelines if self.router.get_penalty(item.route)}
+        for cursor in self.list_cursors():
+            if cursor.pipeline is None or cursor.is_prefilling or cursor.pipeline in avoided:
+                self._route_cursor(cursor)
+
+    def resume_waiters(self) -> None:
+        """Route the cursors whose `prefill_owner` has finished or lost its route."""
+        for cursor in self.list_cursors():
+            owner = cursor.prefill_owner
+            if owner and not (owner.pipeline and owner.is_prefilling):
+                self._route_cursor(cursor)
+
+    def share_pipeline_depth(self, depth: float) -> None:
+        """Divide the `depth` steps that may cross a worker among the routes that cross it."""
+        if depth == self._shared_depth:
+            return
+        self._shared_depth = depth
+        self.remove_idle_pipelines()
+        loads: Counter[int] = Counter()
+        for pipeline in self.pipelines:
+            loads.update(dict.fromkeys(pipeline.worker_ids, pipeline.cursor_count))
+        for pipeline in self.pipelines:
+            max_load = max(loads[worker_id] for worker_id in pipeline.worker_ids)
+            share = pipeline.cursor_count / max(max_load, 1)
+            pipeline.set_depth(depth * share)
+
+    def remove_idle_pipelines(self) -> None:
+        for pipeline in list(self.pipelines):
+            if not self._is_active(pipeline):
+                del self._pipelines[pipeline.route]
+
+    def _is_active(self, pipeline: Pipeline) -> bool:
+        return bool(pipeline.cursor_count or self._steps.get_route_steps(pipeline.route))
+
+    def _route_cursor(self, previous: Cursor) -> None:
+        """Replace a cursor with one on its cheapest route, unless it is already on that route."""
+        sequence, replica_index = previous.sequence, previous.replica_index
+        computed_counts = self._inventory.count_computed_tokens(sequence.blocks)
+        failure_counts = self._isolation.get_failure_counts(sequence)
+        route = self.router.find_route(computed_counts, replica_index, failure_counts)
+        if previous.pipeline and previous.pipeline.route == route:
+            previous.confirm_route(self._clock.now)
+            return
+        self.detach_cursor(previous)
+        if route is None:
+            cursor = previous.create_waiter(prefill_owner=None)
+        else:
+            computed_count = min(computed_counts[replica_id] for replica_id in route)
+            # The last token runs even if its KV exists, because its logits are not stored.
+            start = min(computed_count, len(sequence.tokens) - 1)
+            if owner := self._find_prefill_owner(sequence, start):
+                cursor = previous.create_waiter(owner)
+            else:
+                cursor = self._start_cursor(previous, route, start)
+        self._cursors[sequence][replica_index] = cursor
+
+    def _start_cursor(self, previous: Cursor, route: Route, start: int) -> Cursor:
+        sequence, now = previous.sequence, self._clock.now
+        if previous.scheduled_count:
+            self._counters["reroutes"] += 1
+            self._counters["recomputed_tokens"] += max(previous.scheduled_count - start, 0)
+        pending_count = len(sequence.tokens) - start
+        # An answer that needs only a short repair must not wait behind a backlog of prompts.
+        is_repair = sequence.output_count and pending_count <= 2 * self._inventory.block_size
+        cursor = Cursor(
+            sequence,
+            previous.replica_index,
+            first_position=start,
+            scheduled_count=start,
+            isolated_end=self._isolation.get_isolated_end(sequence),
+            priority=(0 if is_repair else now) + pending_count * PREFILL_AGING_S,
+            routed_at=now,
+        )
+        if route not in self._pipelines:
+            self._pipelines[route] = Pipeline(route)
+        self._pipelines[route].add_cursor(cursor)
+        return cursor
+
+    def _find_prefill_owner(self, sequence: Sequence, start: int) -> Cursor | None:
+        """Return another sequence's cursor that is already computing the block at `start`."""
+        block_size = self._inventory.block_size
+        depth = start // block_size
+        block = sequence.blocks[depth]
+        if block.reference_count == 1:
+            return None
+        for cursor in self.list_cursors():
+            if (
+                cursor.is_prefilling
+                and cursor.pipeline
+                and cursor.first_position // block_size <= depth
+                and cursor.sequence is not sequence
+                and cursor.sequence.blocks[depth : depth + 1] == [block]
+                # Mirrored sequences could otherwise wait for each other.
+                and not self._has_waiter(cursor.sequence)
+            ):
+                return cursor
+        return None
+
+    def _has_waiter(self, sequence: Sequence) -> bool:
+        return any(cursor.prefill_owner for cursor in self._cursors[sequence].values())

@@ -1,0 +1,119 @@
+"""Keeps the workers' KV pools consistent with the group's blocks."""
+
+from splitserve.placement.topology import Route
+from splitserve.protocol.scheduler import BlocksAdopted, StartGroup
+from splitserve.protocol.worker import BlockCopy, BlockHeader, CopyBlocks, DropBlocks, Scrub
+from splitserve.scheduler.kv.block_manager import BlockManager
+from splitserve.scheduler.kv.identity import GenerationCounter
+from splitserve.scheduler.kv.inventory import KvInventory
+from splitserve.scheduler.kv.prefix_index import PrefixMatch
+from splitserve.scheduler.kv.recovery import BlockScan
+from splitserve.scheduler.replicas import ReplicaTable
+from splitserve.scheduler.sequence import Sequence
+from splitserve.scheduler.workers import WorkerTable
+
+
+class KvManager:
+    """Applies the workers' block reports, and sends them the copies and drops of blocks.
+
+    A worker has one KV pool, so its reports describe every replica that it hosts.
+    """
+
+    def __init__(
+        self,
+        start: StartGroup,
+        generation_offset: int,
+        inventory: KvInventory,
+        workers: WorkerTable,
+        replicas: ReplicaTable,
+    ) -> None:
+        generations = GenerationCounter(start.epoch, generation_offset, start.min_valid_generation)
+        self.blocks = BlockManager(inventory, generations, start.model_fingerprint)
+        self.block_size = inventory.block_size
+        self._generations = generations
+        self._inventory = inventory
+        self._workers = workers
+        self._replicas = replicas
+        self._block_scan: BlockScan | None = BlockScan(inventory, generations)
+        self._unsent_copies: list[BlockCopy] = []
+
+    @property
+    def is_recovering(self) -> bool:
+        """Whether the blocks that earlier terms left on the workers are still being collected."""
+        return self._block_scan is not None
+
+    @property
+    def min_valid_generation(self) -> int:
+        return self._generations.min_valid
+
+    def try_finish_recovery(self, now: float, *, has_route: bool) -> BlocksAdopted | None:
+        """Build the block tree if enough replicas have reported, and return its summary."""
+        scan, has_all_inventories = self._block_scan, self._replicas.has_all_inventories
+        if scan is None:
+            return None
+        scan.record_availability(now, has_route=has_route)
+        if not has_route or not (has_all_inventories or scan.has_timed_out(now)):
+            return None
+        self._block_scan = None
+        return BlocksAdopted(self.blocks.adopt_blocks(scan.headers.values()))
+
+    # Sequences
+
+    def allocate_sequence(self, sequence: Sequence, *, uses_cache: bool) -> int | None:
+        """Give `sequence` its blocks. Return its cached token count, or None if it does not fit."""
+        self.blocks.label_blocks(sequence)
+        match = self.blocks.index.match_prefix(sequence) if uses_cache else PrefixMatch([], None, 0)
+        if not self.blocks.can_allocate(sequence, match):
+            return None
+        if copy := self.blocks.allocate_sequence(sequence, match):
+            self._unsent_copies.append(copy)
+            connected_ids = [
+                replica.replica_id
+                for replica in self._replicas.list_replicas()
+                if self._workers.is_connected(replica.worker_id)
+            ]
+            self._inventory.apply_copy(connected_ids, copy)
+        return match.length
+
+    def record_step(self, route: Route, segments: bytes) -> None:
+        self._inventory.record_step(route, segments)
+
+    def invalidate_sequence(self, sequence: Sequence) -> None:
+        """Discard KV that gave a wrong output, and have the workers search for the damage."""
+        self.blocks.invalidate_blocks(sequence.blocks)
+        self._workers.broadcast_message(Scrub())
+
+    # Workers
+
+    def flush_block_changes(self) -> None:
+        """Send the copies and erasures since the last call, as one message of each kind."""
+        if self._unsent_copies:
+            message, self._unsent_copies = CopyBlocks(self._unsent_copies), []
+            for worker_id in self._workers.list_connected_ids():
+                # Before its inventory has arrived, a replica's source blocks are unchecked.
+                if all(r.has_inventory for r in self._replicas.list_hosted_replicas(worker_id)):
+                    self._workers.send_message(worker_id, message)
+        # Also to the workers that lack these blocks, because their KV may still be in transit.
+        if erased_blocks := self.blocks.pop_erased_blocks():
+            self._workers.broadcast_message(DropBlocks(erased_blocks))
+
+    def start_inventory(self, worker_id: int, headers: list[BlockHeader]) -> None:
+        """Apply the headers of a whole inventory, which replaces all that the worker reported."""
+        for header in headers:
+            self._generations.exclude_generation(header.generation)
+        if self._block_scan:
+            self._block_scan.add_headers(headers)
+        for replica in self._replicas.list_hosted_replicas(worker_id):
+            self._inventory.reset_replica(replica.replica_id)
+            replica.record_inventory()
+
+    def apply_block_states(self, worker_id: int, block_states: bytes) -> None:
+        """Update the inventory, and have the worker erase the blocks that no sequence can use."""
+        for replica in self._replicas.list_hosted_replicas(worker_id):
+            self._inventory.apply_states(replica.replica_id, block_states)
+            if self.is_recovering:
+                continue
+            # Repeated until the worker reports the erasure, so a lost command leaves no data.
+            next_generation = self._generations.next_generation
+            for drop in self._inventory.plan_drops(replica.replica_id, next_generation):
+                self._workers.send_message(worker_id, drop)

@@ -1,0 +1,119 @@
+"""A group's workers: their connections and their fencing."""
+
+from typing import NamedTuple
+
+from splitserve.placement.topology import ReplicaId
+from splitserve.protocol.scheduler import UpdateReplica
+from splitserve.protocol.worker import ControlMessage, Report
+from splitserve.rpc.frame import Envelope
+from splitserve.scheduler.interface import ConnectWorker, Effect, ReleaseWorker, SendToWorker
+
+
+class WorkerStatistics(NamedTuple):
+    """From a worker's latest report. They outlive its connection, until it is fenced."""
+
+    name: str
+    step_count: int = 0
+    overrun_count: int = 0
+    disk_problem: str | None = None
+
+
+class WorkerTable:
+    """Keeps a connection to each member, and decides which of their frames are accepted."""
+
+    def __init__(self, effects: list[Effect]) -> None:
+        self.epoch = 0  # Committed, and no older than any member's `join_epoch`.
+        self.disconnection_reasons: dict[int, str] = {}
+        self.statistics: dict[int, WorkerStatistics] = {}
+        self._effects = effects
+        self._members: dict[int, UpdateReplica] = {}  # The latest update of any of its replicas.
+        self._roles: dict[int, dict[ReplicaId, UpdateReplica]] = {}
+        self._connected_ids: dict[int, None] = {}
+        self._defective_incarnations: set[int] = set()
+
+    def get_name(self, worker_id: int) -> str:
+        return self._members[worker_id].name
+
+    def get_incarnation(self, worker_id: int) -> int | None:
+        member = self._members.get(worker_id)
+        return member.attachment.incarnation if member else None
+
+    def list_roles(self, worker_id: int) -> list[UpdateReplica]:
+        """Return the latest update of each replica that the worker hosts."""
+        return list(self._roles[worker_id].values())
+
+    def is_connected(self, worker_id: int) -> bool:
+        return worker_id in self._connected_ids
+
+    # Fencing
+
+    def is_frame_current(self, worker_id: int, envelope: Envelope) -> bool:
+        """Return whether a frame is from the admitted incarnation, at its `join_epoch` or later."""
+        if worker_id not in self._connected_ids:
+            return False
+        member = self._members[worker_id]
+        is_same_process = envelope.incarnation == member.attachment.incarnation
+        return is_same_process and envelope.epoch >= member.join_epoch
+
+    def is_defective(self, incarnation: int) -> bool:
+        return incarnation in self._defective_incarnations
+
+    def mark_defective(self, incarnation: int) -> None:
+        self._defective_incarnations.add(incarnation)
+
+    # Membership
+
+    def update_role(self, role: UpdateReplica) -> None:
+        """Connect to a new member, or send a connected one its new configuration."""
+        worker_id = role.worker_id
+        previous = self._members.get(worker_id)
+        self._members[worker_id] = role
+        self._roles.setdefault(worker_id, {})[role.replica_id] = role
+        self.epoch = max(self.epoch, role.configuration.epoch)
+        if previous is None:
+            self._effects.append(ConnectWorker(worker_id, role.address, role.attachment))
+        elif self.is_connected(worker_id):
+            self.update_configuration(worker_id, previous.configuration.version)
+
+    def update_configuration(self, worker_id: int, known_version: int) -> None:
+        """Send a member its configuration if that is newer than `known_version`."""
+        member = self._members.get(worker_id)
+        if member and known_version < member.configuration.version:
+            self.send_message(worker_id, member.configuration)
+
+    def remove_worker(self, worker_id: int, *, is_fenced: bool) -> None:
+        self._connected_ids.pop(worker_id, None)
+        self.disconnection_reasons.pop(worker_id, None)
+        if is_fenced:
+            self.statistics.pop(worker_id, None)
+        if self._members.pop(worker_id, None):
+            del self._roles[worker_id]
+            self._effects.append(ReleaseWorker(worker_id))
+
+    # Connections
+
+    def record_connection(self, worker_id: int) -> None:
+        member = self._members[worker_id]
+        self._connected_ids[worker_id] = None
+        self.disconnection_reasons.pop(worker_id, None)
+        self.statistics[worker_id] = WorkerStatistics(member.name)
+        self.send_message(worker_id, member.configuration)
+
+    def record_disconnection(self, worker_id: int, reason: str) -> None:
+        self._connected_ids.pop(worker_id, None)
+        self.disconnection_reasons[worker_id] = reason
+
+    def record_report(self, worker_id: int, report: Report) -> None:
+        self.statistics[worker_id] = WorkerStatistics(
+            self.get_name(worker_id), report.step_count, report.overrun_count, report.disk_problem
+        )
+
+    def send_message(self, worker_id: int, message: ControlMessage) -> None:
+        self._effects.append(SendToWorker(worker_id, message))
+
+    def broadcast_message(self, message: ControlMessage) -> None:
+        for worker_id in self._connected_ids:
+            self.send_message(worker_id, message)
+
+    def list_connected_ids(self) -> list[int]:
+        return list(self._connected_ids)
