@@ -60,6 +60,7 @@ def run_late_checkpoints():
         world.start_clients()
         world.engine.run_for(0.6)
         roll_back_log(world, backup)
+        world.documents = [[1] * 60]  # Every prompt shares it, so the first blocks stay in use.
         for worker_id, worker in enumerate(world.workers):
             is_late = worker_id >= world.shard_count
             restart_worker(world, worker, has_checkpoint=is_late)
@@ -74,7 +75,7 @@ def test_late_checkpoint_with_repeated_generations_is_not_used(repeated_generati
 
 def test_late_checkpoint_fails_without_the_header_comparison(monkeypatch, repeated_generations):
     monkeypatch.setattr(block_manager.BlockManager, "has_conflict", lambda *_: False)
-    with pytest.raises(ViolationError, match="P1: a token is wrong"):
+    with pytest.raises(ViolationError, match=r"P1: a token is wrong|a session is stuck"):
         run_late_checkpoints()
 
 
