@@ -120,7 +120,13 @@ class FakeCoordinator:
 
     def handle_message(self, connection, envelope):
         message = envelope.message
-        if isinstance(message, messages.OutageReport):
+        for request in (
+            message.requests if isinstance(message, messages.RequestBatch) else [message]
+        ):
+            self._handle_request(connection, request)
+
+    def _handle_request(self, connection, message):
+        if isinstance(message, messages.LeaderReport):
             return
         self.received.append(message)
         if isinstance(message, messages.StaleTermReport):

@@ -5,7 +5,13 @@ from collections.abc import Callable
 
 from splitserve.coordinator.interface import Event, GatewayDisconnected, GatewayMessage
 from splitserve.protocol.announcements import compress_announcement
-from splitserve.protocol.session import Announcement, OutageReport, StaleTermReport, ToGateway
+from splitserve.protocol.session import (
+    Announcement,
+    LeaderReport,
+    RequestBatch,
+    StaleTermReport,
+    ToGateway,
+)
 from splitserve.rpc.connection import Connection
 from splitserve.rpc.frame import Envelope
 
@@ -15,12 +21,12 @@ class GatewayServer:
         self,
         dispatch_event: Callable[[Event], None],
         build_announcement: Callable[[], Announcement],
-        handle_outage_report: Callable[[OutageReport], None],
+        handle_leader_report: Callable[[int, LeaderReport], None],
         handle_stale_term: Callable[[int], None],
     ) -> None:
         self._dispatch_event = dispatch_event
         self._build_announcement = build_announcement
-        self._handle_outage_report = handle_outage_report
+        self._handle_leader_report = handle_leader_report
         self._handle_stale_term = handle_stale_term
         self._previous: Announcement | None = None  # The last one that every connection got.
         self._next_ids = itertools.count()
@@ -45,12 +51,17 @@ class GatewayServer:
         self._previous = None
 
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
-        if isinstance(envelope.message, OutageReport):
-            self._handle_outage_report(envelope.message)
-        elif isinstance(envelope.message, StaleTermReport):
-            self._handle_stale_term(envelope.message.term)
-        else:
-            self._dispatch_event(GatewayMessage(self._ids[connection], envelope.message))
+        gateway_id = self._ids[connection]
+        match envelope.message:
+            case LeaderReport() as report:
+                self._handle_leader_report(gateway_id, report)
+            case StaleTermReport(term):
+                self._handle_stale_term(term)
+            case RequestBatch(requests):
+                for request in requests:
+                    self._dispatch_event(GatewayMessage(gateway_id, request))
+            case request:
+                self._dispatch_event(GatewayMessage(gateway_id, request))
 
     def handle_close(self, connection: Connection) -> None:
         gateway_id = self._ids.pop(connection)

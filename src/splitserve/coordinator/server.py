@@ -3,33 +3,31 @@
 import asyncio
 import gc
 import logging
+import signal
 from typing import cast
 
 from splitserve.coordinator.config import CoordinatorConfig
 from splitserve.coordinator.election.leader_transfer import LeaderTransferMonitor
-from splitserve.coordinator.election.warm_endpoint import WarmEndpoint
-from splitserve.coordinator.election.warm_up import follow_cluster_record
+from splitserve.coordinator.election.worker_probe import WorkerProbe
 from splitserve.coordinator.gateway_server import GatewayServer
 from splitserve.coordinator.interface import Event
 from splitserve.coordinator.schedulers.client import GroupFailedError
 from splitserve.coordinator.schedulers.process_pool import GroupProcessPool
-from splitserve.coordinator.term import Term
+from splitserve.coordinator.standby import Standby
+from splitserve.coordinator.term import HandoverError, Term
 from splitserve.errors import UserError, get_first_error
-from splitserve.heap_reserve import HeapReserve
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.model.loader import Model
-from splitserve.placement.topology import Topology
 from splitserve.protocol.ids import StaleTermError
 from splitserve.protocol.session import Announcement, ClusterStatus, FromGateway
+from splitserve.protocol.worker import FromWorker
 from splitserve.rpc.endpoint import Endpoint
-from splitserve.settings import Settings
-from splitserve.tokenlog.chunks import TOKEN_SIZE
+from splitserve.rpc.pool import PooledEndpoint
 from splitserve.tokenlog.commit_queue import LOG_OUTAGE
 from splitserve.tokenlog.connection import run_with_store
 from splitserve.tokenlog.election import win_election
 from splitserve.tokenlog.health import LogHealth
 from splitserve.tokenlog.orphans import OrphanCollector
-from splitserve.tokenlog.prefetch import SessionPrefetcher
 from splitserve.tokenlog.store import LeadershipLostError, LogStore
 
 logger = logging.getLogger(__name__)
@@ -37,13 +35,7 @@ logger = logging.getLogger(__name__)
 ANNOUNCEMENT_INTERVAL_S = 0.1
 LOG_CHECK_INTERVAL_S = 0.5
 GC_THRESHOLD = 50_000  # More objects than a commit keeps alive, so that they are freed unscanned.
-COPIES_PER_PROMPT = 4  # The request, the sequence, the frame to the group and the write buffer.
-MAX_RESERVED_BYTES = 512 * 2**20
-
-
-def estimate_takeover_bytes(topology: Topology, settings: Settings) -> int:
-    token_count = topology.group_count * settings.max_running * topology.context_length
-    return min(COPIES_PER_PROMPT * TOKEN_SIZE * token_count, MAX_RESERVED_BYTES)
+HANDOVER_TIMEOUT_S = 0.5  # After this, a coordinator that has resigned is a candidate again.
 
 
 class CoordinatorServer:
@@ -52,7 +44,9 @@ class CoordinatorServer:
         self._store = ModelStore(model)
         self._tokenizer_fingerprint = tokenizer_fingerprint
         self._endpoint = Endpoint(FromGateway, config.credentials)
-        self._leader_transfer = LeaderTransferMonitor(config.credentials)
+        self._worker_endpoint = PooledEndpoint(FromWorker, config.credentials)
+        self._probe = WorkerProbe(self._worker_endpoint)
+        self._leader_transfer = LeaderTransferMonitor(self._probe)
         self._gateways = GatewayServer(
             self._dispatch_event,
             self._build_announcement,
@@ -60,7 +54,6 @@ class CoordinatorServer:
             self._handle_stale_term,
         )
         self._pool = GroupProcessPool(config.group_command, config.topology.group_count)
-        self._reserve = HeapReserve(estimate_takeover_bytes(config.topology, config.settings))
         self._term: Term | None = None
         self._min_epoch = 1  # Of its next term. It exceeds the log's only after a rollback.
         self._log_health = LogHealth()
@@ -68,10 +61,12 @@ class CoordinatorServer:
     async def run(self) -> None:
         config = self._config
         gc.set_threshold(GC_THRESHOLD)
+        asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, self._hand_over_term)
         listener = await self._endpoint.listen(config.host, config.port, self._gateways)
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._send_announcements())
+                tasks.create_task(self._probe.run())
                 tasks.create_task(self._leader_transfer.run())
                 await run_with_store(
                     config.etcd_endpoints,
@@ -83,55 +78,41 @@ class CoordinatorServer:
             raise get_first_error(errors) from None
         finally:
             listener.close()
+            self._worker_endpoint.set_addresses([])
             await self._pool.close()
 
     async def _serve_terms(self, log_store: LogStore) -> None:
         collector = OrphanCollector(log_store, self._config.name, self._config.retention_s)
+        standby = Standby(log_store, self._store, self._worker_endpoint, self._probe, self._pool)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._check_log(log_store))
             tasks.create_task(collector.run())
+            tasks.create_task(standby.run())
             while True:
-                await self._serve_term(log_store)
+                await self._serve_term(log_store, standby)
 
-    async def _serve_term(self, log_store: LogStore) -> None:
+    async def _serve_term(self, log_store: LogStore, standby: Standby) -> None:
         await self._pool.fill()
         logger.info("standing by")
-        prefetcher = SessionPrefetcher(log_store)
-        endpoint = WarmEndpoint(self._config.credentials)
-        warm_up = follow_cluster_record(log_store, endpoint, self._pool)
-        async with asyncio.TaskGroup() as tasks:
-            preparations = [
-                tasks.create_task(prefetcher.run()),
-                tasks.create_task(self._reserve.fill_reserve()),
-                tasks.create_task(warm_up),
-            ]
-            election = await win_election(
-                log_store,
-                self._config.name,
-                self._leader_transfer.should_take_over,
-                min_epoch=self._min_epoch,
-            )
-            for task in preparations:
-                task.cancel()
-        self._reserve.release_reserve()
+        election = await win_election(
+            log_store,
+            self._config.name,
+            self._leader_transfer.should_take_over,
+            min_epoch=self._min_epoch,
+        )
         leadership = election.leadership
         logger.info("elected at epoch %d", leadership.epoch)
         self._endpoint.epoch = leadership.epoch
         self._store.sent_bytes = 0
-        self._term = Term(
-            self._config,
-            self._store,
-            log_store,
-            election,
-            self._gateways,
-            self._pool,
-            endpoint,
-            prefetcher.take_cache(leadership.previous_nonce),
-        )
+        self._leader_transfer.record_term_start()
+        self._term = Term(self._config, self._store, log_store, election, self._gateways, standby)
         try:
             await self._term.run()
         except* LeadershipLostError:
             logger.warning("another coordinator has taken over")
+        except* HandoverError:
+            logger.info("resigning, so that a standby takes over")
+            await asyncio.sleep(HANDOVER_TIMEOUT_S)
         except* StaleTermError as errors:
             error = cast(StaleTermError, get_first_error(errors))
             logger.warning("resigning, because %s", error)
@@ -144,12 +125,15 @@ class CoordinatorServer:
             logger.exception("resigning after an internal error")
         finally:
             self._term = None
-            endpoint.close_idle_connections()
-        self._leader_transfer.record_term_end()
+            self._leader_transfer.record_term_end()
 
     def _dispatch_event(self, event: Event) -> None:
         if self._term:
             self._term.dispatch_event(event)
+
+    def _hand_over_term(self) -> None:
+        if self._term:
+            self._term.end_with_error(HandoverError())
 
     def _handle_stale_term(self, newer_term: int) -> None:
         if self._term:
@@ -182,6 +166,7 @@ class CoordinatorServer:
             self._config.topology.context_length,
             self._get_status(),
             self._describe_startup_problem(),
+            worker_latencies=self._probe.get_latencies(),
         )
 
     def _describe_startup_problem(self) -> str | None:

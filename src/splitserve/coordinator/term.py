@@ -11,18 +11,17 @@ from splitserve.coordinator.bootstrap import prepare_cluster_record
 from splitserve.coordinator.config import CoordinatorConfig
 from splitserve.coordinator.core import CoordinatorCore
 from splitserve.coordinator.gateway_server import GatewayServer
-from splitserve.coordinator.schedulers.process_pool import GroupProcess, GroupProcessPool
+from splitserve.coordinator.schedulers.process_pool import GroupProcess
+from splitserve.coordinator.standby import Standby
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.membership.provisioning.worker_client import ClientContext, WorkerClients
 from splitserve.protocol.ids import StaleTermError
 from splitserve.protocol.scheduler import GroupEvent, StartGroup
 from splitserve.protocol.session import SessionRequest
 from splitserve.protocol.worker import Hello
-from splitserve.rpc.endpoint import Endpoint
 from splitserve.sessions.effects import LoadSession, LoadTags, SendToGateway
 from splitserve.tokenlog.election import Election
 from splitserve.tokenlog.log import TokenLog
-from splitserve.tokenlog.prefetch import PrefetchCache
 from splitserve.tokenlog.reader import split_sequence
 from splitserve.tokenlog.store import LogStore
 
@@ -33,6 +32,10 @@ PROGRESS_DURATION_S = 6.0
 MIN_LOAD_INTERVAL_S = 0.025  # Each new session needs a lookup, so those of a burst share a request.
 # Admitting all sessions of a takeover in one event would delay the heartbeat past its timeout.
 LOAD_PAGE_SIZE = 256
+
+
+class HandoverError(Exception):
+    """An operator has asked the coordinator to pass its leadership to a standby."""
 
 
 class Term:
@@ -48,9 +51,7 @@ class Term:
         log_store: LogStore,
         election: Election,
         gateways: GatewayServer,
-        pool: GroupProcessPool,
-        endpoint: Endpoint,
-        prefetched: PrefetchCache,
+        standby: Standby,
     ) -> None:
         self.core: CoordinatorCore | None = None  # Set only while the term serves.
         self._config = config
@@ -58,13 +59,13 @@ class Term:
         self._leadership = election.leadership
         self._gateways = gateways
         self._log_store = log_store
-        self._log = TokenLog(log_store, election, self, config.retention_s, prefetched)
+        self._log = TokenLog(log_store, election, self, config.retention_s, standby.follower)
         self._worker_problems: dict[str, str] = {}
-        self._endpoint = endpoint
-        self._pool = pool
+        self._standby = standby
+        self._endpoint = standby.endpoint
         self._groups: dict[int, GroupProcess] = {}
         self._requested_session_ids: list[str] = []
-        self._loaded_at = 0.0
+        self._has_requested_sessions = asyncio.Event()
         self._elected_at, self._start_cpu_s = time.monotonic(), time.process_time()
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
@@ -83,7 +84,7 @@ class Term:
                 hello,
                 self._worker_problems,
             )
-            shards = store.build_shards(record.placement)
+            shards = self._standby.get_shards(record.placement)
             self._context = ClientContext(
                 self._endpoint, hello, store, shards, tasks, self.dispatch_event
             )
@@ -100,6 +101,7 @@ class Term:
             try:
                 self._gateways.send_announcement()
                 tasks.create_task(self._send_ticks())
+                tasks.create_task(self._load_sessions())
                 if leadership.cluster_state:
                     tasks.create_task(self._log_progress(self.core))
                 await self._failure
@@ -132,13 +134,16 @@ class Term:
                 self._execute_effect(effect)
         except Exception as error:
             # The core may be inconsistent. The next term rebuilds it from the log and the workers.
-            self.core = None
-            self._failure.set_exception(error)
+            self.end_with_error(error)
 
     def resign_if_below(self, term: int) -> None:
-        if self.core is not None and self._leadership.epoch < term:
+        if self._leadership.epoch < term:
+            self.end_with_error(StaleTermError(term))
+
+    def end_with_error(self, error: Exception) -> None:
+        if self.core is not None:
             self.core = None
-            self._failure.set_exception(StaleTermError(term))
+            self._failure.set_exception(error)
 
     # LogListener
 
@@ -166,7 +171,8 @@ class Term:
             case events.StopScheduler(index):
                 self._groups.pop(index).close()
             case LoadSession(session_id):
-                self._load_session(session_id)
+                self._requested_session_ids.append(session_id)
+                self._has_requested_sessions.set()
             case LoadTags(tags):
                 self._load_tags(tags)
             case _:
@@ -179,19 +185,13 @@ class Term:
                 events.GroupMessage(index, message) if message else events.GroupExited(index)
             )
 
-        process = self._groups[start.index] = self._pool.take_process()
+        process = self._groups[start.index] = self._standby.pool.take_process()
         process.set_handler(dispatch_message)
         process.send_message(start)
 
     def _reserve_log_space(self, request: SessionRequest) -> str | None:
         usage = self._log_store.get_usage()
         return self._log.reserve_space(request, usage) if usage else None
-
-    def _load_session(self, session_id: str) -> None:
-        # After a takeover, hundreds of requests arrive in one iteration of the event loop.
-        if not self._requested_session_ids:
-            self._context.tasks.create_task(self._load_requested_sessions())
-        self._requested_session_ids.append(session_id)
 
     def _load_tags(self, tags: Sequence[int]) -> None:
         async def load_tagged_sessions() -> None:
@@ -200,18 +200,24 @@ class Term:
 
         self._context.tasks.create_task(load_tagged_sessions())
 
-    async def _load_requested_sessions(self) -> None:
-        if (delay_s := self._loaded_at + MIN_LOAD_INTERVAL_S - time.monotonic()) > 0:
-            await asyncio.sleep(delay_s)
-        self._loaded_at = time.monotonic()
-        session_ids, self._requested_session_ids = self._requested_session_ids, []
-        missing_ids = []  # Last, so that no interrupted answer waits for a new turn's lookup.
+    async def _load_sessions(self) -> None:
+        """Load the interrupted answers at once, and other sessions as the core requests them."""
+        interrupted = await self._log.take_interrupted_sessions()
+        for page in split_sequence(interrupted, LOAD_PAGE_SIZE):
+            sessions = {session.request.session_id: session for session in page}
+            requested_ids = self._requested_session_ids
+            self._requested_session_ids = [item for item in requested_ids if item not in sessions]
+            self.dispatch_event(events.SessionsLoaded(list(sessions), sessions))
+            await asyncio.sleep(0)
+        while True:
+            await self._has_requested_sessions.wait()
+            self._has_requested_sessions.clear()
+            session_ids, self._requested_session_ids = self._requested_session_ids, []
+            self._context.tasks.create_task(self._read_sessions(session_ids))
+            await asyncio.sleep(MIN_LOAD_INTERVAL_S)
+
+    async def _read_sessions(self, session_ids: list[str]) -> None:
         for page in split_sequence(session_ids, LOAD_PAGE_SIZE):
-            if sessions := await self._log.load_prefetched_sessions(page):
-                self.dispatch_event(events.SessionsLoaded(list(sessions), sessions))
-                await asyncio.sleep(0)
-            missing_ids += [session_id for session_id in page if session_id not in sessions]
-        for page in split_sequence(missing_ids, LOAD_PAGE_SIZE):
             self.dispatch_event(events.SessionsLoaded(page, await self._log.load_sessions(page)))
 
     async def _run_log(self) -> None:

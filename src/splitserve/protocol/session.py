@@ -4,6 +4,9 @@ All are one-way. A reply carries the `channel` that the gateway chose for its re
 unique per connection. Every request is safe to repeat, to the same coordinator or to the next.
 """
 
+# msgspec copies an empty default for each instance.
+# ruff: noqa: RUF012
+
 import time
 from typing import Annotated, Literal
 
@@ -113,10 +116,18 @@ class ChangeGroup(Message):
     index: int
 
 
-class OutageReport(Message):
-    """Repeated to the standbys while the active coordinator cannot serve this gateway."""
+class RequestBatch(Message):
+    """The requests that a gateway repeats to a new coordinator, to be handled in order."""
 
-    unreachable_workers: list[str]  # Addresses. Empty if the gateway itself is cut off.
+    requests: list["ChannelMessage"]
+
+
+class LeaderReport(Message):
+    """What a gateway knows of the active coordinator. It is repeated to the standbys."""
+
+    is_reachable: bool
+    unreachable_workers: list[str] = []  # Addresses, if they make the service unavailable.
+    worker_latencies: dict[str, float] = {}  # From its `Announcement`.
 
 
 class StaleTermReport(Message):
@@ -229,10 +240,11 @@ class Announcement(Message):
     # If set, `status` omits its shards and workers. They are those of the connection's previous
     # announcement, except for these workers, by index.
     changed_workers: dict[int, WorkerStatus] | None = None
+    worker_latencies: dict[str, float] = {}  # By address: the mean seconds of the recent probes.
     unix_time: float = msgspec.field(default_factory=time.time)  # Only to report clock skew.
 
 
 SessionCommand = OpenSession | GetSession | FinishSession | DeleteSession
 ChannelMessage = SessionCommand | Unsubscribe | ChangeWorker | ChangeGroup
-FromGateway = ChannelMessage | OutageReport | StaleTermReport
+FromGateway = ChannelMessage | RequestBatch | LeaderReport | StaleTermReport
 ToGateway = Accepted | Refused | SessionSnapshot | SessionUpdates | Announcement

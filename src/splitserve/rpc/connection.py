@@ -102,6 +102,11 @@ class Connection(asyncio.BufferedProtocol):
         """Stamp all later frames with the values of `sender`."""
         self._sender = sender
 
+    def set_handler(self, handler: Handler) -> None:
+        """Pass an open connection to `handler`. The previous one gets no further call."""
+        self._handler = handler
+        self._call_handler(handler.handle_open)
+
     def send_message(self, message: Any) -> None:
         """Send a one-way message, or drop it if the connection is closed."""
         self._send_frame(FrameKind.MESSAGE, 0, message)

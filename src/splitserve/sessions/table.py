@@ -1,7 +1,7 @@
 """The sessions that have a client now. The others are only in the token log.
 
 A gateway sees a session's committed state and nothing else. A new coordinator therefore starts
-empty, and loads each session when its gateway subscribes again.
+with the sessions that it has followed in the log, and each resumes when its gateway subscribes.
 """
 
 import logging
@@ -125,8 +125,9 @@ class SessionTable:
             self._stop_session(self._sessions_by_tag[tag], keeps_capacity=True)
 
     def handle_load(self, session_id: str, stored: StoredSession | None) -> None:
+        channels = self._held_requests.setdefault(session_id, [])  # A takeover loads in advance.
         if stored:
-            with self._refuse_on_error(self._held_requests[session_id], session_id):
+            with self._refuse_on_error(channels, session_id):
                 self._add_session(Session.from_stored(stored))
         # The last coordinator may have stopped between the last token and the finish entry.
         session = self._sessions_by_id.get(session_id)

@@ -23,7 +23,6 @@ class Leadership:
     keys: KeySpace
     record: LeaderRecord
     cluster_state: bytes | None
-    previous_nonce: int | None
 
     @property
     def epoch(self) -> int:
@@ -57,5 +56,6 @@ def decide_leadership(
         sequence=previous.sequence + 1,
         log_time=previous.log_time + candidate.vacancy_s,
         is_collector=candidate.is_collector,
+        predecessor=(previous.nonce, previous.sequence),
     )
-    return Leadership(keys, record, cluster_state, previous.nonce if leader else None)
+    return Leadership(keys, record, cluster_state)

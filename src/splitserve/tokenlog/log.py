@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import itertools
 import logging
 import random
@@ -17,8 +18,8 @@ from splitserve.protocol.session import SessionRequest
 from splitserve.tokenlog.catalog import Catalog, build_index
 from splitserve.tokenlog.election import Election
 from splitserve.tokenlog.entries import LogEntry, StoredSession
-from splitserve.tokenlog.keys import BUCKET_COUNT, hash_session_id, parse_key_suffix
-from splitserve.tokenlog.prefetch import PrefetchCache
+from splitserve.tokenlog.follower import LogFollower
+from splitserve.tokenlog.keys import BUCKET_COUNT, parse_key_suffix
 from splitserve.tokenlog.reader import SnapshotReader, skip_damaged_session, split_sequence
 from splitserve.tokenlog.records import BatchRecord, IndexRecord, decode_record
 from splitserve.tokenlog.space import StoreUsage
@@ -39,8 +40,6 @@ OVERLAP_THRESHOLD_S = 0.02
 REQUEST_SEND_TIME_S = 0.002
 # After a load, a session cannot expire for this long, so that the listener can register it first.
 LOAD_GRACE_PERIOD_S = 1.0
-# The loads after an election share most of their chunks. Later ones are too rare for a cache.
-CHUNK_CACHE_DURATION_S = 20.0
 # These bound the decoding work that can fall into one iteration of the event loop.
 READ_GROUP_SIZE = 64
 MAX_CONCURRENT_READS = 4
@@ -78,7 +77,7 @@ class TokenLog:
         election: Election,
         listener: LogListener,
         retention_s: float,
-        prefetched: PrefetchCache | None = None,
+        follower: LogFollower | None = None,
     ) -> None:
         self.counters = {"log_commits": 0, "log_commit_us": 0}
         leadership, self._store_writer = election
@@ -89,17 +88,18 @@ class TokenLog:
         self._catalog = Catalog(retention_s)
         self._writer = LogWriter(self._keys, leadership.record, self._catalog)
         self._revision = election.writer.revision  # It matches the tail of `_writer`.
-        self._prefetched = prefetched or PrefetchCache()
-        self._chunk_cache: dict[bytes, bytes] | None = self._prefetched.chunks
+        self._leader = leadership.record
+        self._follower = follower
+        self._interrupted_sessions: list[StoredSession] = []
         self._committed_entry_count = 0
         self._unreported_batch: Batch | None = None
         self._expiring_tags: Sequence[int] = ()
         self._load_counts: Counter[int] = Counter()
         self._loading_id_count = 0
-        self._replayed_tags: dict[bytes, int] = {}  # By id digest, until the session's first load.
         self._has_work = asyncio.Event()
         self._needs_lookup = asyncio.Event()
         self._is_recovered = asyncio.Event()
+        self._is_scanned = asyncio.Event()
         self._read_semaphore = asyncio.Semaphore(MAX_CONCURRENT_READS)
 
     def reserve_space(self, request: SessionRequest, usage: StoreUsage) -> str | None:
@@ -122,7 +122,6 @@ class TokenLog:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self._recover_state())
                 group.create_task(self._look_up_queued_tags())
-                group.create_task(self._expire_caches())
                 while True:
                     await self._commit_batch()
         except ExceptionGroup as errors:
@@ -130,18 +129,16 @@ class TokenLog:
         finally:
             self._store_writer.resign_leadership()
 
-    async def load_prefetched_sessions(
-        self, session_ids: Sequence[str]
-    ) -> dict[str, StoredSession]:
-        """Like `load_sessions`, but only for the sessions whose first load needs no read."""
+    async def take_interrupted_sessions(self) -> list[StoredSession]:
+        """Return the unfinished sessions that the follower had. Call it before any load."""
         await self._is_recovered.wait()
-        sessions = {}
-        for session_id in session_ids if self._prefetched.sessions else ():
-            tag = self._replayed_tags.get(id_digest := hash_session_id(session_id))
-            if tag in self._catalog.sessions and (session := self._prefetched.pop_session(tag)):
-                sessions[session_id] = session
-                del self._replayed_tags[id_digest]
+        sessions, self._interrupted_sessions = self._interrupted_sessions, []
         return sessions
+
+    async def find_absent_tags(self, tags: Sequence[int]) -> list[int]:
+        """Return those of `tags` whose sessions were deleted or have expired."""
+        await self._is_scanned.wait()
+        return [tag for tag in tags if tag not in self._catalog.sessions]
 
     async def load_sessions(self, session_ids: Sequence[str]) -> dict[str, StoredSession]:
         """Return the committed state of each intact session. Requires `run` to be running."""
@@ -216,14 +213,11 @@ class TokenLog:
     async def _recover_state(self) -> None:
         """Replay the batch records, which loads and commits wait for. Then complete the catalog."""
         await self._replay_batch_records()
-        self._replayed_tags = {
-            index.id_digest: tag for tag, index in self._catalog.sessions.items()
-        }
         self._writer.is_recovered = True
         self._is_recovered.set()
         self._has_work.set()
 
-        await asyncio.sleep(SCAN_DELAY_PER_SESSION_S * len(self._replayed_tags))
+        await asyncio.sleep(SCAN_DELAY_PER_SESSION_S * len(self._catalog.sessions))
         # In a fixed order, terms shorter than the scan would never expire the last buckets.
         buckets = random.sample(range(BUCKET_COUNT), BUCKET_COUNT)
         for prefix in map(self._keys.get_index_prefix, buckets):
@@ -234,6 +228,7 @@ class TokenLog:
                     record = decode_record(item.key, item.value, IndexRecord)
                     self._catalog.record_lookup(record.tag, record)
         self._catalog.mark_complete()
+        self._is_scanned.set()
 
         # An earlier term may have ended between writing or releasing a chunk and its next step.
         for prefix in map(self._keys.get_chunk_prefix, range(BUCKET_COUNT)):
@@ -241,35 +236,48 @@ class TokenLog:
                 self._catalog.record_stored_chunk(parse_key_suffix(item.key))
 
     async def _replay_batch_records(self) -> None:
+        async def list_records() -> list[Item]:
+            key_range = KeyRange.from_prefix(self._keys.batch_prefix, keys_only=True)
+            return (await self._create_reader().read_ranges([key_range]))[0]
+
         async def read_records(keys: Sequence[bytes]) -> None:
             results = await self._create_reader().read_ranges(map(KeyRange.from_key, keys))
             for item in itertools.chain(*results):
                 records[item.key] = decode_record(item.key, item.value, BatchRecord)
 
-        records = {key: item.record for key, item in self._prefetched.records.items()}
-        items = self._scan_prefix(self._keys.batch_prefix, REPLAY_PAGE_SIZE, keys_only=True)
-        keys = [item.key async for item in items]
-        missing_keys = [key for key in keys if key not in records]
-        await self._read_in_groups(missing_keys, read_records)
-        for group in split_sequence(keys, REPLAY_PAGE_SIZE):
+        records: dict[bytes, BatchRecord] = {}
+        keys = [item.key for item in await retry_operation(list_records)]
+        followed_count = 0
+        if follower := self._get_valid_follower():
+            merged_record, followed_count = follower.merge_batch_records(keys)
+            if followed_count:
+                self._writer.apply_records(merged_record)
+        await self._read_in_groups(keys[followed_count:], read_records)
+        for group in split_sequence(keys[followed_count:], REPLAY_PAGE_SIZE):
             self._writer.apply_records(*(records[key] for key in group))
             await asyncio.sleep(0)
         tags = self._writer.finish_replay()
-        indexes = self._prefetched.apply_tail(self._writer.tail.copy_segments(tags))
-        for index in indexes:  # A later batch record would have recorded the session's removal.
-            self._catalog.record_lookup(index.tag, index)
-        await self._look_up_tags(tags)
+        if follower := self._get_valid_follower():
+            self._adopt_sessions(follower, tags)
         logger.info(
-            "replayed %d batch records with %d sessions; %d and %d were prefetched",
+            "replayed %d batch records with %d sessions; the follower had %d and %d",
             len(keys),
             len(tags),
-            len(keys) - len(missing_keys),
-            len(indexes),
+            followed_count,
+            len(self._catalog.sessions),
         )
+        await self._look_up_tags(tags)
 
-    async def _expire_caches(self) -> None:
-        await asyncio.sleep(CHUNK_CACHE_DURATION_S)
-        self._chunk_cache, self._prefetched = None, PrefetchCache()
+    def _get_valid_follower(self) -> LogFollower | None:
+        follower = self._follower
+        return follower if follower and follower.is_same_history(self._leader) else None
+
+    def _adopt_sessions(self, follower: LogFollower, tags: set[int]) -> None:
+        for session in follower.complete_sessions(self._writer.tail.copy_segments(tags)):
+            # A later batch record would have recorded the session's removal.
+            self._catalog.record_lookup(session.index.tag, copy.copy(session.index))
+            if not session.output.finish_reason and (stored := session.copy_state()):
+                self._interrupted_sessions.append(stored)
 
     async def _look_up_queued_tags(self) -> NoReturn:
         """Unblock the queue when an entry's session is one that the scan has not reached."""
@@ -287,19 +295,11 @@ class TokenLog:
         )
 
     async def _find_tags(self, session_ids: Sequence[str]) -> list[int]:
-        """The sessions that a takeover interrupted were replayed, so their ids need no read."""
         await self._is_recovered.wait()
-        tags, other_ids = [], []
-        for session_id in session_ids:
-            tag = self._replayed_tags.pop(hash_session_id(session_id), None)
-            if tag is not None and tag in self._catalog.sessions:
-                tags.append(tag)
-            else:
-                other_ids.append(session_id)
         groups = await self._read_in_groups(
-            other_ids, lambda group: self._create_reader().find_tags(group)
+            session_ids, lambda group: self._create_reader().find_tags(group)
         )
-        return list(itertools.chain(tags, *groups))
+        return list(itertools.chain(*groups))
 
     async def _read_indexes(
         self, reader: SnapshotReader, tags: Sequence[int]
@@ -353,8 +353,7 @@ class TokenLog:
             key_range = msgspec.structs.replace(key_range, start=page[-1].key + b"\0")
 
     def _create_reader(self) -> SnapshotReader:
-        chunks = {} if self._chunk_cache is None else self._chunk_cache
-        return SnapshotReader(self._store, self._keys, self._revision, chunks)
+        return SnapshotReader(self._store, self._keys, self._revision)
 
     def _is_loaded(self, tag: int) -> bool:
         return tag in self._load_counts or self._listener.is_session_loaded(tag)

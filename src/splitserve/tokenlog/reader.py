@@ -70,11 +70,7 @@ async def _read_current_record(
 
 
 class SnapshotReader:
-    def __init__(
-        self, store: LogStore, keys: KeySpace, revision: int, chunks: dict[bytes, bytes]
-    ) -> None:
-        """`chunks` caches the content of prompt chunks by key. The reader adds to it."""
-        self._chunks = chunks
+    def __init__(self, store: LogStore, keys: KeySpace, revision: int) -> None:
         self._store = store
         self._keys = keys
         self._revision = revision
@@ -126,43 +122,43 @@ class SnapshotReader:
     ) -> list[StoredSession]:
         """`tail` has the tokens that were only in batch records at this reader's revision."""
         records = await self.read_session_records(list(indexes))
-        chunk_keys, chunks = self.list_chunk_keys(indexes), self._chunks
-        await self.read_chunks(set().union(*chunk_keys.values()))
+        prompts = await self.read_prompts(indexes)
         sessions = []
         for tag, (header, output) in records.items():
-            if all(key in chunks for key in chunk_keys[tag]):
+            if tag in prompts:
                 with skip_damaged_session():
                     if tag in tail:
                         output.merge_segment(tail[tag])
-                    prompt = b"".join(chunks[key] for key in chunk_keys[tag])
-                    sessions.append(assemble_session(header, prompt, output))
+                    sessions.append(assemble_session(header, prompts[tag], output))
         return sessions
 
-    def list_chunk_keys(self, indexes: Mapping[int, IndexRecord]) -> dict[int, list[bytes]]:
-        return {
+    async def read_prompts(self, indexes: Mapping[int, IndexRecord]) -> dict[int, bytes]:
+        """Return each intact prompt, by tag."""
+        chunk_keys = {
             tag: [self._keys.get_chunk_key(digest) for digest in index.split_digests()]
             for tag, index in indexes.items()
         }
+        chunks = await self._read_chunks(list(set().union(*chunk_keys.values())))
+        return {
+            tag: b"".join(chunks[key] for key in keys)
+            for tag, keys in chunk_keys.items()
+            if all(key in chunks for key in keys)
+        }
 
-    async def read_chunks(self, keys: set[bytes]) -> None:
-        """Add each intact chunk to the cache."""
-        missing_keys = [key for key in keys if key not in self._chunks]
+    async def _read_chunks(self, keys: list[bytes]) -> dict[bytes, bytes]:
         # Chunks are most of the bytes, and immutable, so one member's intact copy suffices.
-        results = await self.read_ranges(map(KeyRange.from_key, missing_keys), confirm=False)
-        damaged_keys = []
-        for key, items in zip(missing_keys, results, strict=True):
+        results = await self.read_ranges(map(KeyRange.from_key, keys), confirm=False)
+        chunks, damaged_keys = {}, []
+        for key, items in zip(keys, results, strict=True):
             try:
-                self._cache_chunk(key, items)
+                chunks[key] = _decode_chunk(key, items)
             except DamagedRecordError:
                 damaged_keys.append(key)
         results = await self.read_ranges(map(KeyRange.from_key, damaged_keys))
         for key, items in zip(damaged_keys, results, strict=True):
             with skip_damaged_session():
-                self._cache_chunk(key, items)
-
-    def _cache_chunk(self, key: bytes, items: list[Item]) -> None:
-        record = decode_record(key, _get_first_value(key, items), ChunkRecord)
-        self._chunks[key] = unpack_chunk(record)
+                chunks[key] = _decode_chunk(key, items)
+        return chunks
 
 
 def assemble_session(header: HeaderRecord, prompt: bytes, output: Segment) -> StoredSession:
@@ -183,6 +179,10 @@ def assemble_session(header: HeaderRecord, prompt: bytes, output: Segment) -> St
         output.finish_reason,
         output.logprobs,
     )
+
+
+def _decode_chunk(key: bytes, items: list[Item]) -> bytes:
+    return unpack_chunk(decode_record(key, _get_first_value(key, items), ChunkRecord))
 
 
 def _get_first_value(expected_key: bytes, items: list[Item]) -> bytes:

@@ -36,6 +36,15 @@ class LeaderRecord(Record):
     log_time: float = 0.0
     retention_s: float | None = None  # Lets another cluster expire this one's sessions.
     is_collector: bool = False  # The leader only expires sessions, and yields to any coordinator.
+    predecessor: tuple[int, int] | None = None  # The nonce and last sequence of the previous term.
+
+    def is_descendant_of(self, earlier: "LeaderRecord") -> bool:
+        """Return whether `earlier` is known to be in this record's history.
+
+        A log that is restored from a backup reuses epochs, sequences and tags, but no nonce.
+        """
+        terms = filter(None, [(self.nonce, self.sequence), self.predecessor])
+        return any(nonce == earlier.nonce and last >= earlier.sequence for nonce, last in terms)
 
 
 class StateRecord(Record):

@@ -16,10 +16,11 @@ from splitserve.protocol.announcements import expand_announcement
 from splitserve.protocol.session import (
     Accepted,
     Announcement,
+    ChannelMessage,
     ClusterStatus,
-    FromGateway,
-    OutageReport,
+    LeaderReport,
     Refused,
+    RequestBatch,
     SessionSnapshot,
     SessionUpdate,
     SessionUpdates,
@@ -37,6 +38,7 @@ logger = logging.getLogger(__name__)
 SILENCE_TIMEOUT_S = 1.5
 HOLD_TIMEOUT_S = 5.0  # How long a request waits for an active coordinator.
 TICK_S = 0.1
+MAX_BATCH_LENGTH = 256  # A coordinator handles a batch without yielding to its heartbeats.
 
 Reply = Accepted | Refused | SessionSnapshot | SessionUpdate
 
@@ -54,7 +56,7 @@ class Exchange(ABC):
         return estimate_snapshot_size(context_length) if self.tenant else 0
 
     @abstractmethod
-    def build_message(self, channel: int) -> FromGateway: ...
+    def build_message(self, channel: int) -> ChannelMessage: ...
 
     @abstractmethod
     def handle_reply(self, reply: Reply) -> None: ...
@@ -155,8 +157,7 @@ class CoordinatorPool:
     def send_exchange(self, exchange: Exchange) -> None:
         """Start a new attempt, now or as soon as a coordinator is active."""
         self.close_exchange(exchange)
-        exchange.channel = next(self._channels)
-        self._exchanges[exchange.channel] = exchange
+        self._open_channel(exchange)
         if self._active is not None:
             exchange.held_s = 0.0
             size = exchange.estimate_reply_size(
@@ -209,18 +210,17 @@ class CoordinatorPool:
                 exchange.handle_outage(outage, is_expired=_is_hold_expired(outage, exchange.held_s))
                 exchange.held_s += elapsed_s
             self._report_stale_terms()
-        self._report_outage()
+        self._report_to_standbys()
 
-    def _report_outage(self) -> None:
-        """Tell the standbys what the active coordinator cannot reach, in case they can."""
-        if status := self.get_status():
-            addresses = _list_unreachable_workers(status)
-            is_cut_off = bool(addresses)
-        else:
-            addresses, is_cut_off = [], len(self._peers) < self._coordinator_count
+    def _report_to_standbys(self) -> None:
+        """Tell the standbys how well the active coordinator serves, in case they can do better."""
+        report = LeaderReport(is_reachable=len(self._peers) == self._coordinator_count)
+        if (status := self.get_status()) and self.last_active:
+            latencies = self.last_active.worker_latencies
+            report = LeaderReport(True, _list_unreachable_workers(status), latencies)
         for connection, peer in self._peers.items():
-            if is_cut_off and peer.announcement.status is None:
-                connection.send_message(OutageReport(addresses))
+            if peer.announcement.status is None:
+                connection.send_message(report)
 
     def _report_stale_terms(self) -> None:
         """Make a coordinator that was elected from a rolled-back log start a higher term."""
@@ -247,23 +247,36 @@ class CoordinatorPool:
         self._window = ReplyWindow()
         if previous is not None:
             # It may only be silent, and would otherwise keep generating for these channels.
-            for channel in self._exchanges:
-                previous.send_message(Unsubscribe(channel))
+            _send_batches(previous, list(map(Unsubscribe, self._exchanges)))
         if self._active is None:
             logger.warning("%s", self.get_outage())
             return
         name = self._peers[self._active].announcement.name
         logger.info("%s is active in term %d", name, self._highest_term)
-        for exchange in list(self._exchanges.values()):
-            self.close_exchange(exchange, unsubscribe=False)
-            self.send_exchange(exchange)
+        context_length = self._peers[self._active].announcement.context_length
+        exchanges, self._exchanges = self._exchanges.values(), {}
+        # Open streams go first, in one message. The other requests wait for the reply window.
+        streams = [item for item in exchanges if not item.estimate_reply_size(context_length)]
+        for exchange in streams:
+            self._open_channel(exchange)
+        _send_batches(self._active, list(map(_start_attempt, streams)))
+        for exchange in exchanges:
+            if exchange.channel not in self._exchanges:
+                self.send_exchange(exchange)
+
+    def _open_channel(self, exchange: Exchange) -> None:
+        exchange.channel = next(self._channels)
+        self._exchanges[exchange.channel] = exchange
 
 
 class Command(Exchange):
     """A request with one reply. It is sent on creation and repeated until answered or expired."""
 
     def __init__(
-        self, pool: CoordinatorPool, build_message: Callable[[int], FromGateway], tenant: str = ""
+        self,
+        pool: CoordinatorPool,
+        build_message: Callable[[int], ChannelMessage],
+        tenant: str = "",
     ) -> None:
         """Pass `tenant` if the request makes the coordinator load one of its sessions."""
         self.tenant = tenant
@@ -282,7 +295,7 @@ class Command(Exchange):
             raise result
         return result
 
-    def build_message(self, channel: int) -> FromGateway:
+    def build_message(self, channel: int) -> ChannelMessage:
         return self._build_message(channel)
 
     def handle_reply(self, reply: Reply) -> None:
@@ -298,9 +311,18 @@ class Command(Exchange):
             self._result.set_result(result)
 
 
-def _send_attempt(connection: Connection, exchange: Exchange) -> None:
+def _start_attempt(exchange: Exchange) -> ChannelMessage:
     exchange.attempt_count += 1
-    connection.send_message(exchange.build_message(exchange.channel))
+    return exchange.build_message(exchange.channel)
+
+
+def _send_attempt(connection: Connection, exchange: Exchange) -> None:
+    connection.send_message(_start_attempt(exchange))
+
+
+def _send_batches(connection: Connection, requests: list[ChannelMessage]) -> None:
+    for start in range(0, len(requests), MAX_BATCH_LENGTH):
+        connection.send_message(RequestBatch(requests[start : start + MAX_BATCH_LENGTH]))
 
 
 def _list_unreachable_workers(status: ClusterStatus) -> list[str]:

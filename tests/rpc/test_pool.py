@@ -1,9 +1,7 @@
-import asyncio
-
-from splitserve.coordinator.election.warm_endpoint import WarmEndpoint
 from splitserve.protocol.worker import Done
 from splitserve.rpc.connection import RepliesOnly
 from splitserve.rpc.endpoint import Endpoint
+from splitserve.rpc.pool import PooledEndpoint
 from tests.tokenlog.harness import wait_until
 
 
@@ -18,17 +16,17 @@ class Recorder(RepliesOnly):
         self.messages.append(envelope.message)
 
 
-async def test_idle_connection_is_restored_and_then_used_once():
-    worker, client, endpoint = Recorder(), Recorder(), WarmEndpoint(None)
+async def test_spare_connection_is_restored_and_then_used_once():
+    worker, client, endpoint = Recorder(), Recorder(), PooledEndpoint(Done, None)
     async with await Endpoint(Done, None).listen("127.0.0.1", 0, worker) as server:
         address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
-        task = asyncio.create_task(endpoint.maintain_idle_connection(address))
-        await wait_until(lambda: worker.connections)
+        endpoint.set_addresses([address])
+        await wait_until(lambda: worker.connections and endpoint._spares)
         worker.connections.pop().close()
-        await wait_until(lambda: worker.connections and endpoint._idle)
-        task.cancel()
+        await wait_until(lambda: worker.connections and endpoint._spares[address].is_open)
 
         await endpoint.connect(address, client)
+        endpoint.set_addresses([])
         worker.connections[0].send_message(Done())
         await wait_until(lambda: client.messages == [Done()])
         assert len(worker.connections) == 1

@@ -1,0 +1,116 @@
+"""Decides whether a standby would serve better than the live leader. Does no I/O.
+
+See journal/hot-standby.md for the thresholds.
+"""
+
+import math
+import statistics
+from collections.abc import Mapping
+
+from splitserve.protocol.session import LeaderReport
+from splitserve.rpc.endpoint import CONNECT_TIMEOUT_S
+
+REPORT_TIMEOUT_S = 0.5  # An older report is from a gateway that this standby has lost.
+# Longer than the news of a worker's answer takes to arrive from the active coordinator.
+OUTAGE_DURATION_S = 0.5
+# If the standby could not reach the workers either, the active coordinator gets time to reconnect.
+RECOVERY_DURATION_S = CONNECT_TIMEOUT_S + OUTAGE_DURATION_S
+GATEWAY_DURATION_S = 1.5  # Longer than a gateway takes to reconnect to the active coordinator.
+# If neither coordinator reaches every node, each still gets to serve for a while.
+MIN_STANDBY_S = 10.0
+DEGRADATION_DURATION_S = 2.0  # Longer than one late probe stays in the mean.
+MIN_EXCESS_LATENCY_S = 0.012
+MIN_LATENCY_RATIO = 2.0
+TERM_LATENCY_RETENTION_S = 300.0
+
+
+class _Condition:
+    """Tracks for how long something has been true."""
+
+    def __init__(self) -> None:
+        self._since = math.inf
+
+    def update_value(self, now: float, is_true: bool) -> None:
+        self._since = min(self._since, now) if is_true else math.inf
+
+    def has_lasted(self, now: float, duration_s: float) -> bool:
+        return now - self._since >= duration_s
+
+
+class TakeoverEvidence:
+    def __init__(self) -> None:
+        self._reports: dict[int, tuple[float, LeaderReport]] = {}  # By gateway id, with the time.
+        self._lacks_gateways = _Condition()
+        self._lacks_workers = _Condition()
+        self._is_slower = _Condition()
+        self._required_outage_s = OUTAGE_DURATION_S
+        self._term_ended_at = -math.inf
+        self._term_latency_s: float | None = None  # The lowest during this coordinator's last term.
+
+    def record_report(self, now: float, gateway_id: int, report: LeaderReport) -> None:
+        self._reports[gateway_id] = now, report
+
+    def record_term_start(self) -> None:
+        self._term_latency_s = None
+
+    def record_term_latencies(self, latencies: Mapping[str, float]) -> None:
+        if latencies:
+            latency_s = statistics.median(latencies.values())
+            self._term_latency_s = min(self._term_latency_s or math.inf, latency_s)
+
+    def record_term_end(self, now: float) -> None:
+        self._term_ended_at = now
+        self._reports.clear()
+        self.update_conditions(now, {}, reaches_workers=False)
+
+    def list_unreachable_workers(self, now: float) -> list[str]:
+        """Return the addresses that the leader is reported to lack."""
+        return sorted({a for report in self._list_reports(now) for a in report.unreachable_workers})
+
+    def update_conditions(
+        self, now: float, latencies: Mapping[str, float], *, reaches_workers: bool
+    ) -> None:
+        """`reaches_workers` is whether one of `list_unreachable_workers` answers this standby."""
+        reports = self._list_reports(now)
+        cut_off_count = sum(not report.is_reachable for report in reports)
+        self._lacks_gateways.update_value(now, 2 * cut_off_count > len(reports))
+
+        has_outage = any(report.unreachable_workers for report in reports)
+        self._lacks_workers.update_value(now, has_outage and reaches_workers)
+        if not has_outage:
+            self._required_outage_s = OUTAGE_DURATION_S
+        elif not reaches_workers:
+            self._required_outage_s = RECOVERY_DURATION_S
+
+        is_slower = any(self._is_faster(now, latencies, r.worker_latencies) for r in reports)
+        self._is_slower.update_value(now, is_slower)
+
+    def find_takeover_reason(self, now: float) -> str | None:
+        if self._is_slower.has_lasted(now, DEGRADATION_DURATION_S):
+            return "the active coordinator reaches the workers much more slowly than this one"
+        if now < self._term_ended_at + MIN_STANDBY_S:
+            return None
+        if self._lacks_workers.has_lasted(now, self._required_outage_s):
+            return "the active coordinator cannot reach workers that this one can"
+        if self._lacks_gateways.has_lasted(now, GATEWAY_DURATION_S):
+            return "most gateways cannot reach the active coordinator"
+        return None
+
+    def _list_reports(self, now: float) -> list[LeaderReport]:
+        deadline = now - REPORT_TIMEOUT_S
+        self._reports = {key: item for key, item in self._reports.items() if item[0] > deadline}
+        return [report for _, report in self._reports.values()]
+
+    def _is_faster(self, now: float, own: Mapping[str, float], leader: Mapping[str, float]) -> bool:
+        """Return whether most of the leader's workers would answer this coordinator much sooner.
+
+        If the load of a term causes the latency, the leader's successor has it too. The lowest
+        latency of this coordinator's last term is therefore a lower bound, which prevents flapping.
+        """
+        is_term_recent = now < self._term_ended_at + TERM_LATENCY_RETENTION_S
+        min_latency_s = (self._term_latency_s or 0.0) if is_term_recent else 0.0
+        faster_count = 0
+        for address, leader_s in leader.items():
+            own_s = max(own.get(address, math.inf), min_latency_s)
+            faster_count += leader_s > max(MIN_LATENCY_RATIO * own_s, own_s + MIN_EXCESS_LATENCY_S)
+        return 2 * faster_count > len(leader)

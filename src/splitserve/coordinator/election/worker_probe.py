@@ -1,0 +1,76 @@
+"""Measures how well this coordinator reaches the workers, whether it is active or not."""
+
+import asyncio
+import statistics
+import time
+from collections import defaultdict, deque
+from collections.abc import Sequence
+from typing import NoReturn
+
+from splitserve.protocol.worker import CheckLiveness
+from splitserve.rpc.connection import RemoteError
+from splitserve.rpc.pool import PooledEndpoint
+
+PROBE_INTERVAL_S = 0.25
+PROBE_TIMEOUT_S = 0.15  # Below TCP's retransmission timeout, so a lost packet counts as this.
+PROBED_WORKER_COUNT = 5
+SAMPLE_COUNT = 6
+
+
+class WorkerProbe:
+    """Every coordinator probes the same workers, so their latencies are comparable."""
+
+    def __init__(self, endpoint: PooledEndpoint) -> None:
+        self._endpoint = endpoint
+        self._addresses: Sequence[str] = ()
+        self._samples = defaultdict[str, deque[float]](lambda: deque(maxlen=SAMPLE_COUNT))
+
+    def set_workers(self, addresses: Sequence[str]) -> None:
+        stride = max(len(addresses) // PROBED_WORKER_COUNT, 1)
+        self._addresses = addresses[::stride][:PROBED_WORKER_COUNT]
+
+    def clear_samples(self) -> None:
+        self._samples.clear()
+
+    def get_latencies(self) -> dict[str, float]:
+        """Return the mean seconds of the recent probes, by address."""
+        return {
+            address: statistics.fmean(self._samples[address])
+            for address in self._addresses
+            if len(self._samples[address]) == SAMPLE_COUNT
+        }
+
+    async def can_reach(self, address: str) -> bool:
+        """A frozen worker keeps its connections, so only an answer counts."""
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_S):
+                await self._endpoint.send_request(address, CheckLiveness())
+        except (OSError, RemoteError):
+            return False
+        return True
+
+    async def run(self) -> NoReturn:
+        while True:
+            probes = map(self._measure_latency, self._addresses)
+            await asyncio.gather(asyncio.sleep(PROBE_INTERVAL_S), *probes)
+
+    async def _measure_latency(self, address: str) -> None:
+        """Time a probe from when it is due, so that a host that starves this process counts.
+
+        The process's own work does not count, because it would move with the leadership.
+        """
+        delay_s = PROBE_INTERVAL_S - PROBE_TIMEOUT_S
+        due_at, idle_cpu_s = time.monotonic() + delay_s, time.thread_time()
+        await asyncio.sleep(delay_s)
+        sent_at, sent_cpu_s = time.monotonic(), time.thread_time()
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_S):
+                await self._endpoint.send_request(address, CheckLiveness())
+        except TimeoutError:
+            pass
+        except (OSError, RemoteError):
+            self._samples[address].clear()
+            return
+        lateness_s = max(sent_at - due_at - (sent_cpu_s - idle_cpu_s), 0.0)
+        round_trip_s = time.monotonic() - sent_at - (time.thread_time() - sent_cpu_s)
+        self._samples[address].append(min(lateness_s + round_trip_s, PROBE_TIMEOUT_S))
