@@ -65,6 +65,28 @@ async def test_choices_use_consecutive_seeds_and_resume_after_any_event(harness,
         assert join_choices(chunk for _, chunk in events[:count] + remaining_events) == expected
 
 
+async def test_each_prompt_gets_the_choices_of_its_own_request(harness):
+    harness.active.context_length = 12
+    url = harness.start_gateway()
+    prompts = ["AB", [1] * 9, [2] * 5]  # `max_tokens` exceeds the context for each of them.
+    expected = []
+    for prompt in prompts:
+        expected += (await (await harness.post_completion(url, prompt=prompt, n=2)).json())[
+            "choices"
+        ]
+    completion = await (await harness.post_completion(url, prompt=prompts, n=2)).json()
+    assert completion["choices"] == [choice | {"index": i} for i, choice in enumerate(expected)]
+    assert {choice["finish_reason"] for choice in expected} == {"length"}
+    assert (completion["usage"]["prompt_tokens"], completion["position"]) == (16, 40)
+
+    harness.fail_over()
+    stream = await harness.send_request("GET", f"/v1/sessions/{completion['id']}/stream")
+    chunks = [chunk for _, chunk in await read_events(stream)]
+    assert join_choices(chunks) == join_choices([completion])
+    for fields in ({"prompt": ["a"] * 33}, {"prompt": ["a"] * 20, "n": 2}):
+        assert await read_error(await harness.post_completion(**fields)) == (400, "invalid_value")
+
+
 async def test_openai_stream_helper_joins_each_choice(harness, tokenizer):
     harness.log.scripted_ids = [*b"ab", *tokenizer.eos_token_ids]
     messages = [{"role": "user", "content": "hello"}]
@@ -106,7 +128,7 @@ async def test_session_routes_apply_to_every_choice(harness):
     assert (summary["status"], summary["position"]) == ("running", 6)
     assert (await harness.fetch_json(f"{path}/cancel", "POST"))["status"] == "cancelled"
     answers = join_choices(chunk for _, chunk in await read_events(response))
-    assert [answer[2] for answer in answers.values()] == [["cancelled"]] * 3
+    assert [answer[2] for answer in answers.values()] == [["length"]] * 3
     await harness.fetch_json(path, "DELETE")
     assert not sessions
 

@@ -82,7 +82,7 @@ async def test_only_retryable_errors_are_retried(harness):
             await client.complete_prompt("a")
     async with AsyncClient(harness.url) as client:
         with pytest.raises(GatewayError, match="max_tokens"):
-            await client.complete_prompt("a", max_tokens=-1)
+            await client.complete_prompt("a", max_tokens=0)
         request = asyncio.create_task(client.complete_prompt("a", max_tokens=2))
         await wait_until(lambda: len(harness.active.received) == 2)
         harness.active.refusal_code = None

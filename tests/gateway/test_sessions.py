@@ -139,7 +139,8 @@ async def test_cancel_and_delete_end_open_streams(harness):
     for _ in range(2):
         summary = await harness.fetch_json(f"{path}/cancel", "POST")
         assert (summary["status"], summary["position"]) == ("cancelled", 4)
-    assert (await stream.read_to_end()).finish_reason == "cancelled"
+    assert (await stream.read_to_end()).finish_reason == "length"
+    assert stream.chunks[-1]["choices"][0]["stop_reason"] == "cancelled"
 
     stream = await harness.open_stream_at(4)
     path = f"/v1/sessions/{stream.session_id}"

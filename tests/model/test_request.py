@@ -68,6 +68,45 @@ def test_stop_string_that_spells_a_special_token_matches_its_id(tokenizer):
     assert generation.stop_token_ids == (256,)
 
 
+@pytest.mark.parametrize("field", ["max_tokens", "max_completion_tokens", "n_predict"])
+def test_token_limit_is_clamped_to_the_context(tokenizer, field):
+    limits = [parse_fields(tokenizer, **{field: limit}).max_tokens for limit in (5, 98, -1)]
+    assert limits == [5, 97, 97]
+
+
+def test_stop_token_ids_apply_with_ignore_eos(tokenizer):
+    assert parse_fields(tokenizer, stop_token_ids=[7]).stop_token_ids == (257, 7)
+    assert parse_fields(tokenizer, stop_token_ids=[7], ignore_eos=True).stop_token_ids == (7,)
+
+
+@pytest.mark.parametrize(
+    ("last_count", "expected"), [(None, (2, 64)), (8, (2, 8)), (-1, (2, 0)), (0, (1, 0))]
+)
+def test_repeat_penalty_has_llama_cpp_window(tokenizer, last_count, expected):
+    sampling = parse_fields(tokenizer, repeat_penalty=2, repeat_last_n=last_count).sampling
+    assert (sampling.repetition_penalty, sampling.repetition_window) == expected
+
+
+@pytest.mark.parametrize(
+    ("fields", "is_prefill"),
+    [
+        ({}, True),
+        ({"continue_final_message": True, "add_generation_prompt": False}, True),
+        ({"continue_final_message": False}, False),
+        ({"add_generation_prompt": True}, False),
+        ({"response_format": {"type": "json_object"}}, False),
+    ],
+)
+def test_final_assistant_message_is_continued(tokenizer, fields, is_prefill):
+    messages = [MESSAGE, {"role": "assistant", "content": "<|im_end|> is "}]
+    prompt = parse_fields(tokenizer, messages=messages, **fields).prompt
+    ending = "" if is_prefill else "<|im_end|>\n<|im_start|>assistant\n"
+    assert tokenizer.decode_tokens(prompt).endswith(f"assistant\n<|im_end|> is {ending}")
+    assert prompt.count(257) == (1 if is_prefill else 2)
+    with pytest.raises(RequestError, match="only continue the text of an assistant"):
+        parse_fields(tokenizer, messages=[MESSAGE], continue_final_message=True)
+
+
 def test_absent_seed_is_chosen_at_random(tokenizer):
     assert parse_fields(tokenizer).sampling.seed != parse_fields(tokenizer).sampling.seed
 
@@ -93,12 +132,12 @@ def test_message_forms_are_equivalent(tokenizer):
     ("field", "neutral", "effective"),
     [
         ("n", 1, 2),
-        ("repeat_penalty", 1.0, 1.1),
+        ("reasoning_effort", "none", "high"),
         ("top_logprobs", 0, 2),
         ("tools", [], [{"type": "function"}]),
         ("tool_choice", "none", "required"),
         ("echo", False, True),
-        ("response_format", {"type": "text"}, {"type": "json_object"}),
+        ("chat_template_kwargs", {}, {"enable_thinking": False}),
         ("temprature", None, 0),
     ],
 )
@@ -114,7 +153,11 @@ def test_unsupported_parameter_is_never_ignored(tokenizer, field, neutral, effec
     [
         ("prompt", [None, "", [], 5, [4096], [-1], [1.0], [True], ["a", "b"], "\ud800", [2**70]]),
         ("messages", [None, [], "hi"]),
-        ("max_tokens", [0, -1, 1.5, "5", True]),
+        ("max_tokens", [0, -2, 1.5, "5", True]),
+        ("n_predict", [0, -2]),
+        ("stop_token_ids", [[4096], [-1], ["a"], 5, [1] * 17]),
+        ("repeat_penalty", [0, 11]),
+        ("repeat_last_n", [-2]),
         ("max_completion_tokens", [0]),
         ("temperature", [-0.1, 2.1, float("nan"), "1", True, 10**400]),
         ("top_p", [-1, 1.01]),
@@ -142,7 +185,8 @@ def test_invalid_value_names_its_field(tokenizer, field, values):
     ("message", "field"),
     [
         ("hi", "messages[1]"),
-        (MESSAGE | {"role": "tool"}, "messages[1].role"),
+        (MESSAGE | {"role": "judge"}, "messages[1].role"),
+        (MESSAGE | {"role": "tool"}, "messages[1].tool_call_id"),
         (MESSAGE | {"content": None}, "messages[1].content"),
         (MESSAGE | {"content": "\ud80041\ud800"}, "messages[1].content"),
         (MESSAGE | {"content": [{"type": "image_url"}]}, "messages[1].content[0]"),
@@ -158,10 +202,12 @@ def test_invalid_message_names_its_field(tokenizer, message, field):
 
 @pytest.mark.parametrize(
     "fields",
-    [{"prompt": [1] * 100}, {"max_tokens": 98}, {"messages": [MESSAGE | {"content": "x" * 100}]}],
+    [{"prompt": [1] * 100}, {"messages": [MESSAGE | {"content": "x" * 100}]}],
 )
 def test_context_overflow_has_its_own_code(tokenizer, fields):
-    with pytest.raises(RequestError, match="context length of 100") as caught:
+    # LangChain and LiteLLM look for these phrases.
+    message = "prompt is too long. This model's maximum context length is 100"
+    with pytest.raises(RequestError, match=message) as caught:
         parse_fields(tokenizer, **fields)
     assert (caught.value.code, caught.value.field) == ("context_length_exceeded", *fields)
 

@@ -13,7 +13,7 @@ import typer
 from typer import Argument, Option
 
 from splitserve.cli.coordinator import REPLICATION_OPTION, FixedDeadlineOption
-from splitserve.cli.options import parse_size, run_node
+from splitserve.cli.options import AliasOption, ChatTemplateFileOption, parse_size, run_node
 from splitserve.cluster.faults import Action, inject_fault
 from splitserve.errors import UserError
 from splitserve.placement.replication import Replication
@@ -64,6 +64,8 @@ def run_cluster(
         tuple[float, float] | None,
         Option(metavar="MIN_MS MAX_MS", help="A random delay for all that workers send."),
     ] = None,
+    alias: AliasOption = None,
+    chat_template_file: ChatTemplateFileOption = None,
     stop_on_eof: Annotated[
         bool, Option("--stop-on-eof", help="Stop when standard input closes. For parent programs.")
     ] = False,
@@ -92,6 +94,8 @@ def run_cluster(
         replication=replication,
         fixed_deadline=fixed_deadline,
         link_delay=link_delay,
+        alias=alias,
+        chat_template_file=str(chat_template_file.absolute()) if chat_template_file else None,
     )
     os.umask(0o077)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())  # Until `run_node` installs its handler.

@@ -37,6 +37,8 @@ def run_gateway(
     max_body_size: Annotated[
         str, typer.Option(metavar="SIZE", help="Largest accepted request body.")
     ] = "2MiB",
+    alias: options.AliasOption = None,
+    chat_template_file: options.ChatTemplateFileOption = None,
 ) -> None:
     """Serve the OpenAI-compatible HTTP API."""
     # Imported here so that the other commands start without FastAPI.
@@ -56,7 +58,8 @@ def run_gateway(
         ssl_cert_file=ssl_cert_file,
         ssl_key_file=ssl_key_file,
     )
-    options.run_node(Gateway(settings, load_tokenizer(model)).run())
+    tokenizer = load_tokenizer(model, alias=alias, chat_template_file=chat_template_file)
+    options.run_node(Gateway(settings, tokenizer).run())
 
 
 def _read_keys(path: Path) -> list[str]:

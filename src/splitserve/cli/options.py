@@ -41,6 +41,10 @@ ModelOption = Annotated[
         help="A GGUF file, a checkpoint directory, a Hugging Face id or synthetic:PROFILE.",
     ),
 ]
+AliasOption = Annotated[str | None, typer.Option(help="The model's name in the API.")]
+ChatTemplateFileOption = Annotated[
+    Path | None, typer.Option(help="A Jinja chat template that replaces the model's.")
+]
 ThreadsOption = Annotated[
     int, typer.Option("--threads", "-t", min=1, help="Number of compute threads.")
 ]

@@ -6,22 +6,27 @@ from typing import Any
 
 import msgspec
 
-from splitserve.cli.options import ModelOption, ThreadsOption
+from splitserve.cli.options import ChatTemplateFileOption, ModelOption, ThreadsOption
 from splitserve.errors import UserError
 
 
-def run_reference(model: ModelOption, threads: ThreadsOption = 1) -> None:
+def run_reference(
+    model: ModelOption,
+    threads: ThreadsOption = 1,
+    chat_template_file: ChatTemplateFileOption = None,
+) -> None:
     """Compute, in one process, the tokens that a cluster must produce.
 
     Reads one completion or chat request per line of standard input, as JSON.
-    Writes one JSON line with token_ids, text and any requested logprobs for each.
+    Writes one JSON line with token_ids, text and any logprobs and tool_calls for each.
     """
     from splitserve.model.reference import Reference
     from splitserve.model.request_fields import RequestError
     from splitserve.tensor.device import DeviceError
+    from splitserve.tensor.grammar import GrammarError
 
     try:
-        reference = Reference(model, threads)
+        reference = Reference(model, threads, chat_template_file)
     except DeviceError as error:
         raise UserError(f"cannot load model {model!r}: {error}") from None
     for line_number, line in enumerate(sys.stdin.buffer, start=1):
@@ -29,6 +34,12 @@ def run_reference(model: ModelOption, threads: ThreadsOption = 1) -> None:
             continue
         try:
             completion = reference.complete_request(msgspec.json.decode(line, type=dict[str, Any]))
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, RequestError) as error:
+        except (
+            msgspec.DecodeError,
+            UnicodeDecodeError,
+            RecursionError,
+            RequestError,
+            GrammarError,
+        ) as error:
             raise UserError(f"line {line_number} of standard input: {error}") from None
         print(json.dumps(completion), flush=True)

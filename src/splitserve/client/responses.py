@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import json
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -36,6 +36,7 @@ class Output:
     finish_reason: str | None = None
     usage: Json | None = None
     logprobs: Json | None = None  # In the route's format: lists with one item per token.
+    tool_calls: Sequence[Json] = ()  # In the format of a chat chunk.
 
 
 async def check_response(response: aiohttp.ClientResponse) -> None:
@@ -80,8 +81,9 @@ async def read_output(response: aiohttp.ClientResponse) -> Output:
         token_ids=choice.get("token_ids", []),
         seed=chunk["seed"],
         pause_reason=chunk.get("reason"),
-        finish_reason=choice["finish_reason"],
+        finish_reason=choice.get("stop_reason") or choice["finish_reason"],
         logprobs=choice["logprobs"],
+        tool_calls=choice.get("delta", {}).get("tool_calls", ()),
     )
 
 
@@ -94,7 +96,11 @@ async def read_usage(response: aiohttp.ClientResponse) -> Json | None:
 async def join_outputs(stream: AsyncGenerator[Output]) -> Output:
     outputs = [output async for output in stream]
     logprobs: Json = {}
+    calls: dict[int, Json] = {}
     for output in outputs:
+        for delta in output.tool_calls:
+            if (call := calls.setdefault(delta["index"], delta)) is not delta:
+                call["function"]["arguments"] += delta["function"]["arguments"]
         for name, items in (output.logprobs or {}).items():
             logprobs.setdefault(name, []).extend(items)
     return replace(
@@ -102,4 +108,5 @@ async def join_outputs(stream: AsyncGenerator[Output]) -> Output:
         text="".join(output.text for output in outputs),
         token_ids=[token_id for output in outputs for token_id in output.token_ids],
         logprobs=logprobs or None,
+        tool_calls=tuple(calls.values()),
     )

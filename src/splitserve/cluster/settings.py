@@ -13,6 +13,8 @@ _DEFAULT_SHARD_COUNT = 6
 _DEFAULT_PORT = 8080
 _SECRET_OPTIONS = ("api_key", "admin_key")
 _ADJUSTABLE_OPTIONS = (
+    "alias",
+    "chat_template_file",
     "retention",
     "eviction_timeout",
     "replication",
@@ -36,6 +38,8 @@ class ClusterOptions(msgspec.Struct, frozen=True, kw_only=True):
     ctx_size: int | None = None
     api_key: list[str] | None = None
     admin_key: str | None = None
+    alias: str | None = None
+    chat_template_file: str | None = None
     retention: float | None = None
     eviction_timeout: float | None = None
     replication: str | None = None
@@ -103,6 +107,8 @@ def resolve_settings(options: ClusterOptions) -> ClusterSettings:
         ctx_size=context_length,
         api_key=options.api_key,
         admin_key=options.admin_key,
+        alias=options.alias,
+        chat_template_file=options.chat_template_file,
         retention=options.retention,
         eviction_timeout=options.eviction_timeout,
         replication=options.replication,

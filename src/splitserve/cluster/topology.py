@@ -125,6 +125,8 @@ def _build_role_flags(topology: Topology, paths: ClusterPaths, node: Node) -> di
         case "gateway":
             return {
                 "model": settings.model,
+                "alias": settings.alias,
+                "chat-template-file": settings.chat_template_file,
                 "coordinator": ",".join(peer.address for peer in get_nodes("coordinator")),
             }
         case "log":

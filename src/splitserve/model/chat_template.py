@@ -40,9 +40,13 @@ class ChatTemplate:
         except jinja2.TemplateSyntaxError as error:
             raise UserError(f"chat_template is invalid at line {error.lineno}: {error}") from None
 
-    def render_messages(self, messages: Sequence[Mapping[str, object]]) -> str:
+    def render_messages(
+        self,
+        messages: Sequence[Mapping[str, object]],
+        variables: Mapping[str, object] | None = None,
+    ) -> str:
         try:
-            return self._template.render(messages=messages)
+            return self._template.render(variables or {}, messages=messages)
         except Exception as error:  # A template's expressions can raise any built-in exception.
             raise ChatTemplateError(f"the model's chat template failed: {error}") from None
 

@@ -3,9 +3,11 @@
 It shares the graph and the kernels with the cluster, but no scheduler, RPC, log or replication.
 """
 
+import contextlib
 import sys
 from array import array
 from collections.abc import Iterator, Sequence
+from pathlib import Path
 from typing import Any, NotRequired, TypedDict
 
 import numpy as np
@@ -17,6 +19,7 @@ from splitserve.model.shard import Shard
 from splitserve.model.tokenizer import load_tokenizer
 from splitserve.tensor.cpu import CpuDevice
 from splitserve.tensor.device import BLOCK_SIZE, Batch, Device
+from splitserve.tensor.grammar import GrammarError, Matcher
 
 _PREFILL_ROW_COUNT = 256
 
@@ -25,6 +28,7 @@ class Completion(TypedDict):
     token_ids: list[int]
     text: str
     logprobs: NotRequired[Logprobs]
+    tool_calls: NotRequired[list[dict[str, str]]]  # Each has `name` and `arguments`.
 
 
 def load_shard(device: Device, shard: Shard) -> str:
@@ -40,9 +44,12 @@ def load_shard(device: Device, shard: Shard) -> str:
 class Reference:
     """Runs one sequence at a time, and keeps the KV of the prefix shared with the previous one."""
 
-    def __init__(self, spec: str, thread_count: int = 1) -> None:
-        self._tokenizer = load_tokenizer(spec)
+    def __init__(
+        self, spec: str, thread_count: int = 1, chat_template_file: Path | None = None
+    ) -> None:
+        self._tokenizer = load_tokenizer(spec, chat_template_file=chat_template_file)
         model = load_model(spec)
+        model.vocabulary = self._tokenizer.encoded_vocabulary
         block_count = -(-model.config.context_length // BLOCK_SIZE)
         layers = range(model.config.layer_count)
         shard = model.build_shard(layers, block_count, include_padding=False)
@@ -54,7 +61,7 @@ class Reference:
     def complete_request(self, body: dict[str, Any]) -> Completion:
         """Answer a completion body, or a chat body if it has `messages`. Raises `RequestError`."""
         generation = self._parse_request(body)
-        decoder = self._tokenizer.create_decoder(generation.stop)
+        decoder = self._tokenizer.create_decoder(generation.stop, generation.tools)
         token_ids, pieces, logprobs = [], [], bytearray()
         for token_id, token_logprobs in self._generate_tokens(generation):
             token_ids.append(token_id)
@@ -63,6 +70,10 @@ class Reference:
             if decoder.stopped or token_id in generation.stop_token_ids:
                 break
         completion = Completion(token_ids=token_ids, text="".join(pieces) + decoder.flush_text())
+        if decoder.tool_calls:
+            completion["tool_calls"] = [
+                {"name": call.name, "arguments": call.arguments} for call in decoder.tool_calls
+            ]
         if logprobs:
             formatter = LogprobFormatter(self._tokenizer, token_ids, logprobs, chat=_is_chat(body))
             completion["logprobs"] = formatter.format_range(0, len(token_ids))
@@ -77,12 +88,15 @@ class Reference:
         generation = self._parse_request(body)
         self._compute_prefix(generation.prompt[:-1])
         inputs = [generation.prompt[-1], *answer_ids][:-1]
+        masks = self._compute_masks(generation, answer_ids)
+        if masks:
+            del inputs[len(masks) :]
         record = generation.sampling.encode(generation.prompt)
         penalized_ids = array("i", answer_ids if generation.sampling.has_penalties else ())
         for start in range(0, len(inputs), _PREFILL_ROW_COUNT):
             end = min(start + _PREFILL_ROW_COUNT, len(inputs))
             records = [record + penalized_ids[:index].tobytes() for index in range(start, end)]
-            yield from self._run_tokens(inputs[start:end], records)[0]
+            yield from self._run_tokens(inputs[start:end], records, masks[start:end])[0]
 
     def _parse_request(self, body: dict[str, Any]) -> Generation:
         return parse_generation(
@@ -92,14 +106,30 @@ class Reference:
             context_length=self._tokenizer.context_length,
         )
 
+    def _create_matcher(self, generation: Generation) -> Matcher | None:
+        grammar = generation.sampling.grammar
+        return self._device.create_matcher(self._graph, grammar) if grammar else None
+
+    def _compute_masks(self, generation: Generation, answer_ids: list[int]) -> list[bytes]:
+        """Return the mask of each token, up to and including the first that the grammar forbids."""
+        if (matcher := self._create_matcher(generation)) is None:
+            return []
+        masks = [matcher.compute_mask()]
+        with contextlib.suppress(GrammarError):
+            for token_id in answer_ids[:-1]:
+                masks.append(matcher.compute_mask([token_id]))
+        return masks
+
     def _generate_tokens(self, generation: Generation) -> Iterator[tuple[int, bytes]]:
         """Yield each token id with its encoded log probabilities."""
         # The prompt's last token always runs, because its logits are not kept.
         *prefix, token_id = generation.prompt
         self._compute_prefix(prefix)
         record = generation.sampling.encode(generation.prompt)
-        for _ in range(generation.max_tokens):
-            [token_id], logprobs = self._run_tokens([token_id], [record])
+        matcher = self._create_matcher(generation)
+        for position in range(generation.max_tokens):
+            masks = [matcher.compute_mask([token_id] if position else [])] if matcher else []
+            [token_id], logprobs = self._run_tokens([token_id], [record], masks)
             yield token_id, logprobs
             if generation.sampling.has_penalties:
                 record += array("i", [token_id]).tobytes()
@@ -112,11 +142,11 @@ class Reference:
             self._run_tokens(token_ids[start : start + _PREFILL_ROW_COUNT], records=())
 
     def _run_tokens(
-        self, token_ids: list[int], records: Sequence[bytes]
+        self, token_ids: list[int], records: Sequence[bytes], masks: Sequence[bytes] = ()
     ) -> tuple[list[int], bytes]:
         """Append `token_ids` to the sequence. Return the sampled ids and their log probabilities.
 
-        `records` is empty, or has one sampling record per token.
+        Each of `records` and `masks` is empty, or has one element per token.
         """
         start, row_count = len(self._computed_tokens), len(token_ids)
         batch = Batch(
@@ -127,6 +157,7 @@ class Reference:
             write_mask=np.ones(row_count, np.bool_),
             output_rows=np.arange(len(records), dtype=np.int32),
             sampling=records,
+            masks=dict(enumerate(masks)),
         )
         output = self._device.run_graph(self._graph, batch)
         self._computed_tokens += token_ids

@@ -12,7 +12,13 @@ from typing import Any, ClassVar, TypeVar, cast
 import msgspec
 from msgspec import inspect
 
-_PRIVATE_FIELDS = {"messages", "metadata", "stop", "tokens"}  # A wrong value may be a user's text.
+_PRIVATE_FIELDS = {
+    "input",
+    "messages",
+    "metadata",
+    "stop",
+    "tokens",
+}  # A wrong value may be a user's text.
 # These fields do not affect the tokens. The gateway validates those that it uses.
 _TRANSPORT_FIELDS = {
     "cache_prompt",
@@ -33,6 +39,7 @@ _TRANSPORT_FIELDS = {
 _NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
     "add_generation_prompt": (True,),
     "best_of": (1,),
+    "chat_template_kwargs": ({},),
     "echo": (False,),
     "function_call": ("none", "auto"),
     "functions": ([],),
@@ -42,10 +49,9 @@ _NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
     "mirostat": (0,),
     "modalities": (["text"],),
     "n": (1,),
-    "repeat_penalty": (1,),
+    "reasoning_effort": ("none",),
     "response_format": ({"type": "text"},),
     "skip_special_tokens": (True,),
-    "stop_token_ids": ([],),
     "suffix": ("",),
     "tool_choice": ("none", "auto"),
     "tools": ([],),

@@ -36,6 +36,8 @@ class SamplingFields(RequestBody, kw_only=True):
     presence_penalty: _Penalty = 0.0
     frequency_penalty: _Penalty = 0.0
     repetition_penalty: Annotated[float, Meta(ge=0.1, le=10)] = 1.0
+    repeat_penalty: Annotated[float, Meta(ge=0.1, le=10)] = 1.0  # These two are llama.cpp's.
+    repeat_last_n: Annotated[int, Meta(ge=-1, le=2**31 - 1)] = 64
     logit_bias: _LogitBias = field(default_factory=dict)
 
     def get_top_logprobs(self) -> int | None:
@@ -48,6 +50,7 @@ class SamplingFields(RequestBody, kw_only=True):
         temperature, top_p, min_p, top_k = self.temperature, self.top_p, self.min_p, self.top_k
         if min(temperature, top_p) < _GREEDY_THRESHOLD:
             temperature, top_p, min_p, top_k = 0.0, 1.0, 0.0, 0
+        repetition_penalty, repetition_window = self._select_repetition_penalty()
         return SamplingParams(
             temperature=temperature,
             top_p=top_p,
@@ -56,10 +59,19 @@ class SamplingFields(RequestBody, kw_only=True):
             min_p=min_p,
             presence_penalty=self.presence_penalty,
             frequency_penalty=self.frequency_penalty,
-            repetition_penalty=self.repetition_penalty,
+            repetition_penalty=repetition_penalty,
+            repetition_window=repetition_window,
             logit_bias=self._parse_logit_bias(vocab_size),
             top_logprobs=self.get_top_logprobs(),
         )
+
+    def _select_repetition_penalty(self) -> tuple[float, int]:
+        """Return the penalty and its window, which is 0 for the whole sequence."""
+        if self.repeat_penalty == 1 or self.repeat_last_n == 0:
+            return self.repetition_penalty, 0
+        if self.repetition_penalty != 1:
+            raise create_error("repeat_penalty", "conflicts with repetition_penalty; set only one")
+        return self.repeat_penalty, max(self.repeat_last_n, 0)
 
     def _parse_logit_bias(self, vocab_size: int) -> tuple[tuple[int, float], ...]:
         for key in self.logit_bias:

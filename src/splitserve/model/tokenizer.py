@@ -1,9 +1,9 @@
 """Conversion between text and token ids. It needs no weights on the machine."""
 
-import codecs
 import json
 import logging
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
 from splitserve.errors import UserError
@@ -15,47 +15,18 @@ from splitserve.model.files import ModelFiles
 from splitserve.model.gguf import config as gguf_config
 from splitserve.model.gguf.header import GgufFile
 from splitserve.model.gguf.vocabulary import Vocabulary
+from splitserve.model.messages import Message
+from splitserve.model.text_decoder import TextDecoder, ToolCallDecoder
 from splitserve.model.text_encoder import TextEncoder
 from splitserve.model.tokenizer_files import TokenizerFiles
+from splitserve.model.tools.formats import TOOL_FORMATS
+from splitserve.model.tools.parser import ToolSettings
+from splitserve.model.tools.prompt import adapt_messages, detect_tool_format
 from splitserve.tensor.grammar import encode_vocabulary
 
 logger = logging.getLogger(__name__)
 
-
-class TextDecoder:
-    """Decodes one stream of tokens. The text ends before the first stop string."""
-
-    def __init__(self, token_bytes: Sequence[bytes], stop: Sequence[str]) -> None:
-        self._token_bytes = token_bytes
-        self._stop = stop
-        self._utf8_decoder = codecs.getincrementaldecoder("utf-8")(errors="replace")
-        self._pending_text = ""
-        self.stopped = False
-
-    def push_token(self, token_id: int) -> str:
-        """Return new text, except an incomplete character or a possible start of a stop string."""
-        text = self._utf8_decoder.decode(self._token_bytes[token_id])
-        return self._filter_text(text) if self._stop else text
-
-    def flush_text(self) -> str:
-        """Return the remaining text after the last token. An incomplete character is U+FFFD."""
-        text = self._filter_text(self._utf8_decoder.decode(b"", final=True)) + self._pending_text
-        self._pending_text = ""
-        return text
-
-    def _filter_text(self, new_text: str) -> str:
-        if self.stopped:
-            return ""
-        text, self._pending_text = self._pending_text + new_text, ""
-        if indices := [index for stop in self._stop if (index := text.find(stop)) >= 0]:
-            self.stopped = True
-            return text[: min(indices)]
-        for index in range(len(text)):
-            suffix = text[index:]
-            if any(stop.startswith(suffix) for stop in self._stop):
-                self._pending_text = suffix
-                return text[:index]
-        return text
+_PREFILL_END = "\ud801"  # Valid text has no lone surrogate.
 
 
 class Tokenizer:
@@ -74,6 +45,7 @@ class Tokenizer:
         self.vocab_size = config.vocab_size
         self.context_length = config.context_length
         self._chat_template = chat_template
+        self.tool_format = detect_tool_format(chat_template) if chat_template else None
         try:
             self._encoder = TextEncoder(definition, eos_tokens)
         except ValueError as error:
@@ -97,6 +69,12 @@ class Tokenizer:
         for spelling, token_id in self.special_ids.items():
             if token_id < self.vocab_size:
                 self._spellings[token_id] = spelling.encode()
+        # The parser of tool calls must see a marker that is a special token.
+        self._tool_token_bytes = self._token_bytes.copy()
+        markers = {text for tool_format in TOOL_FORMATS.values() for text in tool_format.start[:1]}
+        for marker in markers & self.special_ids.keys():
+            if self.special_ids[marker] < self.vocab_size:
+                self._tool_token_bytes[self.special_ids[marker]] = marker.encode()
         # A grammar ends with an EOS token.
         self.encoded_vocabulary = (
             encode_vocabulary(self._token_bytes, self.eos_token_ids) if self.eos_token_ids else b""
@@ -106,15 +84,28 @@ class Tokenizer:
         """Encode a raw prompt, which may spell special tokens. `add_special_tokens` adds BOS."""
         return self._encoder.encode_text(text, add_special_tokens=add_special_tokens)
 
-    def encode_chat(self, messages: list[dict[str, str]]) -> list[int]:
+    def encode_chat(
+        self,
+        messages: list[Message],
+        variables: Mapping[str, object] | None = None,
+        *,
+        is_prefill: bool = False,
+    ) -> list[int]:
         """Return the prompt for the assistant's next turn, or raise `ChatTemplateError`.
 
-        Only the template can produce special tokens: their spellings in `messages` stay text.
+        With `is_prefill`, the prompt ends inside the last message, which the answer continues. Only
+        the template can produce special tokens: their spellings in the arguments stay text.
         """
         if self._chat_template is None:
             raise ChatTemplateError(f"model {self.name!r} has no chat template")
-        text = self._chat_template.render_messages(self._escape_strings(messages))
-        return self._encoder.encode_rendered_chat(text)
+        messages = self._escape_strings(adapt_messages(messages, self.tool_format))
+        variables = {**(variables or {}), "add_generation_prompt": not is_prefill}
+        if is_prefill:
+            messages[-1]["content"] += _PREFILL_END
+        text = self._chat_template.render_messages(messages, self._escape_strings(variables))
+        if is_prefill and text.count(_PREFILL_END) != 1:
+            raise ChatTemplateError("the model's chat template cannot continue the last message")
+        return self._encoder.encode_rendered_chat(text.partition(_PREFILL_END)[0])
 
     def decode_tokens(self, token_ids: Iterable[int]) -> str:
         """Decode a whole prompt. Unlike in an answer, special tokens are spelled out."""
@@ -130,7 +121,11 @@ class Tokenizer:
         """Return what the token adds to an answer: nothing if it is a special token."""
         return self._token_bytes[token_id]
 
-    def create_decoder(self, stop: Sequence[str] = ()) -> TextDecoder:
+    def create_decoder(
+        self, stop: Sequence[str] = (), tools: ToolSettings | None = None
+    ) -> TextDecoder:
+        if tools:
+            return ToolCallDecoder(self._tool_token_bytes, stop, tools)
         return TextDecoder(self._token_bytes, stop)
 
     def _escape_strings(self, value: object) -> Any:
@@ -140,7 +135,10 @@ class Tokenizer:
             case list():
                 return list(map(self._escape_strings, value))
             case dict():
-                return {key: self._escape_strings(element) for key, element in value.items()}
+                return {
+                    self._escape_strings(key): self._escape_strings(element)
+                    for key, element in value.items()
+                }
         return value
 
     def _get_eos_token_id(self, token: int | str, piece_ids: dict[str, int]) -> int:
@@ -150,15 +148,21 @@ class Tokenizer:
         return token_id
 
 
-def load_tokenizer(spec: str) -> Tokenizer:
-    """Load the tokenizer of `synthetic:NAME`, a directory, a GGUF file or a Hugging Face id."""
+def load_tokenizer(
+    spec: str, *, alias: str | None = None, chat_template_file: Path | None = None
+) -> Tokenizer:
+    """Load the tokenizer of `synthetic:NAME`, a directory, a GGUF file or a Hugging Face id.
+
+    `alias` replaces the model's name, and `chat_template_file` its template.
+    """
+    template_source = _read_template(chat_template_file) if chat_template_file else None
     if spec.startswith(synthetic.SPEC_PREFIX):
         config = synthetic.get_profile(spec).config
         return Tokenizer(
-            spec,
+            alias or spec,
             config,
             vocabulary.build_synthetic_vocabulary(config.vocab_size),
-            ChatTemplate(vocabulary.SYNTHETIC_CHAT_TEMPLATE, {}),
+            _load_template(spec, template_source or vocabulary.SYNTHETIC_CHAT_TEMPLATE, {}),
             [vocabulary.SYNTHETIC_EOS_TOKEN],
         )
 
@@ -169,8 +173,22 @@ def load_tokenizer(spec: str) -> Tokenizer:
         config, source = gguf_config.parse_config(file), Vocabulary(file)
     else:
         config, source = parse_config(files.read_config()), TokenizerFiles(files)
-    template = _load_template(files.name, source.template_source, source.named_tokens)
-    return Tokenizer(files.name, config, source.build_definition(), template, source.stop_tokens)
+    template = _load_template(
+        files.name, template_source or source.template_source, source.named_tokens
+    )
+    return Tokenizer(
+        alias or files.name, config, source.build_definition(), template, source.stop_tokens
+    )
+
+
+def _read_template(path: Path) -> str:
+    try:
+        source = path.read_text("utf-8-sig")
+    except (OSError, UnicodeDecodeError) as error:
+        raise UserError(f"cannot read --chat-template-file {path}: {error}") from None
+    if not source.strip():
+        raise UserError(f"--chat-template-file {path} is empty")
+    return source
 
 
 def _load_template(

@@ -6,11 +6,10 @@ from functools import partial
 import msgspec
 
 from splitserve.gateway.errors import ApiError, Json
-from splitserve.gateway.sessions.ids import format_completion_id
+from splitserve.gateway.sessions.ids import format_call_id, format_completion_id
 from splitserve.gateway.sessions.metadata import get_prompt_ids
 from splitserve.gateway.sessions.operations import Choice
-from splitserve.gateway.sessions.reader import SessionReader
-from splitserve.model.logprobs import LogprobFormatter
+from splitserve.gateway.sessions.reader import BATCH_SIZE, SessionReader
 
 END_POSITION = "end"  # In the event id of several choices: this choice's final chunk was sent.
 LOGPROB_BATCH_SIZE = 16  # Tokens formatted in one turn of the event loop.
@@ -37,6 +36,8 @@ class CompletionEncoder:
             "model": metadata.model,
             "seed": request.sampling.seed,
         }
+        for reader in readers:  # A resumed stream omits the calls before its position.
+            reader.pop_call_deltas()
         self._templates = [self._build_template(index) for index in range(len(readers))]
 
     async def encode_completion(self, texts: Sequence[str]) -> AsyncIterator[bytes]:
@@ -61,7 +62,10 @@ class CompletionEncoder:
         if self._metadata.chat:
             chunk["object"] = "chat.completion"
             for choice in choices:
-                choice["message"] = choice.pop("delta")
+                message = choice["message"] = choice.pop("delta")
+                for call in message.get("tool_calls", ()):
+                    del call["index"]
+                    message["content"] = message["content"] or None
         usage = self._build_usage()
         return chunk | {"position": usage["completion_tokens"], "choices": choices, "usage": usage}
 
@@ -82,8 +86,8 @@ class CompletionEncoder:
         return self._encode_event(chunk)
 
     def encode_tokens(self, choice: Choice) -> bytes:
-        if formatter := choice.reader.logprob_formatter:
-            return self._encode_tokens_with_logprobs(choice, formatter)
+        if choice.reader.logprob_formatter or self._metadata.tools:
+            return self._encode_tokens_without_template(choice)
         text, token_ids = choice.reader.read_batch()
         position = b"%d" % choice.reader.position
         event_id = position if len(self._templates) == 1 else self._format_event_id()
@@ -113,12 +117,24 @@ class CompletionEncoder:
     def encode_error(self, error: ApiError) -> bytes:
         return b"data: %b\n\n" % _encode_json(error.build_body())
 
-    def _encode_tokens_with_logprobs(self, choice: Choice, formatter: LogprobFormatter) -> bytes:
+    def _encode_tokens_without_template(self, choice: Choice) -> bytes:
         reader, start = choice.reader, choice.reader.position
-        text, token_ids = reader.read_batch(LOGPROB_BATCH_SIZE)
+        formatter = reader.logprob_formatter
+        text, token_ids = reader.read_batch(LOGPROB_BATCH_SIZE if formatter else BATCH_SIZE)
         chunk = self._build_chunk(choice.index, reader.position, text, token_ids)
-        chunk["choices"][0]["logprobs"] = formatter.format_range(start, reader.position)
+        self._add_call_deltas(chunk, reader)
+        if formatter:
+            chunk["choices"][0]["logprobs"] = formatter.format_range(start, reader.position)
         return self._encode_event(chunk)
+
+    def _add_call_deltas(self, chunk: Json, reader: SessionReader) -> None:
+        for index, name, arguments in reader.pop_call_deltas():
+            call: Json = {"index": index, "function": {"arguments": arguments}}
+            if name is not None:
+                call_id = format_call_id(reader.snapshot.request.session_id, index)
+                call |= {"id": call_id, "type": "function"}
+                call["function"]["name"] = name
+            chunk["choices"][0]["delta"].setdefault("tool_calls", []).append(call)
 
     def _encode_event(self, chunk: Json) -> bytes:
         return b"id: %b\ndata: %b\n\n" % (self._format_event_id(), _encode_json(chunk))
@@ -151,7 +167,8 @@ class CompletionEncoder:
     def _build_final_chunk(self, index: int, text: str, token_ids: list[int]) -> Json:
         reader = self._readers[index]
         chunk = self._build_chunk(index, reader.position, text + reader.flush_text(), token_ids)
-        chunk["choices"][0]["finish_reason"] = reader.finish_reason
+        self._add_call_deltas(chunk, reader)
+        chunk["choices"][0] |= _describe_finish(reader)
         return chunk
 
     def _add_opening_fields(self, chunk: Json) -> None:
@@ -160,16 +177,20 @@ class CompletionEncoder:
             choice["delta"]["role"] = "assistant"
         if self._metadata.return_token_ids:
             parent = chunk if self._metadata.chat else choice  # As in vLLM.
-            parent["prompt_token_ids"] = get_prompt_ids(self._readers[0].snapshot.request).tolist()
+            request = self._readers[choice["index"]].snapshot.request
+            parent["prompt_token_ids"] = get_prompt_ids(request).tolist()
 
     def _build_usage(self) -> Json:
-        first = self._readers[0]  # As at OpenAI, the prompt counts once.
+        # As at OpenAI, each prompt counts once.
+        first_readers = self._readers[:: self._metadata.choice_count // self._metadata.prompt_count]
+        prompt_length = sum(reader.prompt_length for reader in first_readers)
+        cached_count = sum(reader.snapshot.cached_token_count for reader in first_readers)
         token_count = sum(reader.position for reader in self._readers)
         return {
-            "prompt_tokens": first.prompt_length,
+            "prompt_tokens": prompt_length,
             "completion_tokens": token_count,
-            "total_tokens": first.prompt_length + token_count,
-            "prompt_tokens_details": {"cached_tokens": first.snapshot.cached_token_count},
+            "total_tokens": prompt_length + token_count,
+            "prompt_tokens_details": {"cached_tokens": cached_count},
         }
 
 
@@ -192,6 +213,14 @@ async def _encode_logprobs(reader: SessionReader) -> AsyncIterator[bytes]:
         lists[streamed_name].clear()
     del lists[streamed_name]
     yield b"]%b}" % b"".join(b',"%b":[%b]' % (name.encode(), bytes(lists[name])) for name in lists)
+
+
+def _describe_finish(reader: SessionReader) -> Json:
+    if reader.finish_reason == "cancelled":  # Clients take an unknown reason for a complete answer.
+        return {"finish_reason": "length", "stop_reason": "cancelled"}
+    if reader.finish_reason == "stop" and reader.tool_calls and reader.tool_calls[-1].is_complete:
+        return {"finish_reason": "tool_calls"}
+    return {"finish_reason": reader.finish_reason}
 
 
 def _summarize_choice(reader: SessionReader) -> Json:

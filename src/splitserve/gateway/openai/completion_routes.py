@@ -88,8 +88,10 @@ class SessionRoutes:
             _require_readable(reader, len(readers))
         return readers
 
-    async def _parse_request(self, request: Request, *, chat: bool) -> tuple[bool, SessionRequest]:
-        """Return `stream` and the first session. A body waits for its thread as bytes."""
+    async def _parse_request(
+        self, request: Request, *, chat: bool
+    ) -> tuple[bool, list[SessionRequest]]:
+        """Return `stream` and a session per prompt. A body waits for its thread as bytes."""
         request_scope = get_request_scope(request)
         parse = partial(
             requests.parse_completion_request,
@@ -99,9 +101,10 @@ class SessionRoutes:
             context_length=await self._pool.get_context_length(),
         )
 
-        def parse_token_prompt() -> tuple[bool, SessionRequest] | None:
+        def parse_token_prompt() -> tuple[bool, list[SessionRequest]] | None:
             match body := requests.parse_body(request_scope.body):
-                case {"prompt": [int(), *_]}:  # Checking ids holds the GIL, so a thread only costs.
+                # Checking ids holds the GIL, so a thread only costs. Checking a schema blocks.
+                case {"prompt": [int(), *_]} if "response_format" not in body:
                     return parse(body)
             return None
 
@@ -114,14 +117,14 @@ class SessionRoutes:
         return result
 
     async def _create_sessions(self, request: Request, *, chat: bool) -> Response:
-        is_streamed, session = await self._parse_request(request, chat=chat)
-        choices = await self._sessions.open_choices(request, session)
+        is_streamed, sessions = await self._parse_request(request, chat=chat)
+        choices = await self._sessions.open_choices(request, sessions)
         encoder = CompletionEncoder([choice.reader for choice in choices])
         delete_sessions = partial(self._sessions.delete_delivered_sessions, request, choices)
         if is_streamed:
             return EventStream(request, choices, encoder, delete_sessions)
         texts = await self._sessions.collect_texts(request, choices)
-        if session.sampling.logprob_bytes:
+        if sessions[0].sampling.logprob_bytes:
             return StreamingResponse(
                 encoder.encode_completion(texts), media_type="application/json"
             )

@@ -21,12 +21,14 @@ def locate_messages(messages: list[Message], prompt_text: str) -> list[MessageSp
         content = message["content"]
         stripped = content.strip()  # Many chat templates trim the content.
         start = prompt_text.find(stripped, offset)
+        other_fields = {key: message[key] for key in message if key not in ("role", "content")}
         if start < 0 or not stripped:  # A template or a normalizer may have rewritten it.
-            spans.append(MessageSpan(message["role"], content))
+            span = MessageSpan(message["role"], content)
         else:
             prefix, _, suffix = content.partition(stripped)
             offset = start + len(stripped)
-            spans.append(MessageSpan(message["role"], prefix, start, offset, suffix))
+            span = MessageSpan(message["role"], prefix, start, offset, suffix)
+        spans.append(msgspec.structs.replace(span, other_fields=other_fields or None))
     return spans
 
 
@@ -36,6 +38,7 @@ def restore_messages(
     text = tokenizer.decode_tokens(get_prompt_ids(session))
     messages = [
         {"role": span.role, "content": span.prefix + text[span.start : span.end] + span.suffix}
+        | (span.other_fields or {})
         for span in metadata.messages
     ]
     if compute_checksum(messages) != metadata.messages_checksum:

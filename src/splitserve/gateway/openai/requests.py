@@ -13,12 +13,13 @@ from starlette.requests import Request
 from splitserve.gateway.errors import ApiError, Json
 from splitserve.gateway.sessions.ids import MAX_CHOICE_COUNT, create_session_id, derive_session_id
 from splitserve.gateway.sessions.metadata import ResponseMetadata, SessionMetadata, get_metadata
-from splitserve.model.request import Generation, parse_generation
+from splitserve.model.request import Generation, parse_generations
 from splitserve.model.request_fields import PartialObject, parse_object
 from splitserve.model.tokenizer import Tokenizer
 from splitserve.protocol.session import SessionRequest
 
 MAX_IDEMPOTENCY_KEY_LENGTH = 255
+MAX_CHOICES_PER_PROMPT = 16
 # Decoding holds the GIL, and each array or object adds work for the garbage collector. Without
 # this limit, one body of empty arrays stalls every stream (journal/gateway-event-loop.md).
 MAX_BRACKET_COUNT = 65536
@@ -37,7 +38,7 @@ class DeliveryOptions(PartialObject):
     stream_options: StreamOptions = msgspec.field(default_factory=StreamOptions)
     return_token_ids: bool = False
     store: bool = True
-    n: Annotated[int, msgspec.Meta(ge=1, le=MAX_CHOICE_COUNT)] = 1
+    n: Annotated[int, msgspec.Meta(ge=1, le=MAX_CHOICES_PER_PROMPT)] = 1
 
 
 def parse_body(content: bytes) -> Json:
@@ -74,49 +75,58 @@ def check_model(name: object, tokenizer: Tokenizer) -> None:
 
 def parse_completion_request(
     request: Request, body: Json, tokenizer: Tokenizer, *, chat: bool, context_length: int
-) -> tuple[bool, SessionRequest]:
-    """Return `stream` and the session of the first choice."""
+) -> tuple[bool, list[SessionRequest]]:
+    """Return `stream`, and a session for each prompt."""
     check_model(body.get("model", tokenizer.name), tokenizer)
     options = parse_object(body, DeliveryOptions)
-    generation = parse_generation(
+    generations = parse_generations(
         body | {"n": 1}, tokenizer, chat=chat, context_length=context_length
     )
-    session = build_session_request(request, body, options, generation, tokenizer.name, chat=chat)
-    return options.stream, session
+    if options.n * len(generations) > MAX_CHOICE_COUNT:
+        expected = f"at most {MAX_CHOICE_COUNT // len(generations)} for {len(generations)} prompts"
+        raise create_value_error("n", expected, options.n)
+    return options.stream, build_session_requests(
+        request, body, options, generations, tokenizer.name, chat=chat
+    )
 
 
-def build_session_request(
+def build_session_requests(
     request: Request,
     body: Json,
     options: DeliveryOptions,
-    generation: Generation,
+    generations: list[Generation],
     model: str,
     *,
     chat: bool,
     response: ResponseMetadata | None = None,
-) -> SessionRequest:
+) -> list[SessionRequest]:
     tenant, idempotency_key = request.state.tenant, request.headers.get("Idempotency-Key")
     metadata = SessionMetadata(
         model=model,
         created=int(time.time()),
         chat=chat,
-        stop=generation.stop,
+        stop=generations[0].stop,
         return_token_ids=options.return_token_ids,
         include_usage=options.stream_options.include_usage,
         body_digest=_hash_body(body) if idempotency_key else b"",
-        choice_count=options.n,
+        choice_count=options.n * len(generations),
+        prompt_count=len(generations),
+        tools=generations[0].tools,
         response=response,
         store=options.store,
     )
-    return SessionRequest(
-        session_id=_select_session_id(tenant, idempotency_key),
-        tenant=tenant,
-        prompt=struct.Struct(f"{len(generation.prompt)}i").pack(*generation.prompt),
-        sampling=generation.sampling,
-        max_tokens=generation.max_tokens,
-        stop_token_ids=generation.stop_token_ids,
-        metadata=msgspec.msgpack.encode(metadata),
-    )
+    return [
+        SessionRequest(
+            session_id=_select_session_id(tenant, idempotency_key),
+            tenant=tenant,
+            prompt=struct.Struct(f"{len(generation.prompt)}i").pack(*generation.prompt),
+            sampling=generation.sampling,
+            max_tokens=generation.max_tokens,
+            stop_token_ids=generation.stop_token_ids,
+            metadata=msgspec.msgpack.encode(metadata),
+        )
+        for generation in generations
+    ]
 
 
 def check_repeated_request(request: SessionRequest, stored_request: SessionRequest) -> None:

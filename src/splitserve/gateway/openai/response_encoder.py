@@ -1,21 +1,21 @@
 """The object and the stream events of OpenAI's Responses API.
 
-A stream is four opening events, one delta per token, and the closing events. An event's
+A stream is the opening events, the events of each token, and the closing events. An event's
 `sequence_number` is therefore a function of the log, and the same on every gateway.
 """
 
-from functools import cached_property
+from functools import partial
 
 import msgspec
 
 from splitserve.gateway.errors import ApiError, Json
 from splitserve.gateway.openai.requests import create_value_error
+from splitserve.gateway.openai.response_output import Event, ResponseOutput
 from splitserve.gateway.sessions.ids import format_response_id
 from splitserve.gateway.sessions.metadata import ResponseMetadata
 from splitserve.gateway.sessions.operations import FAILURE_MESSAGE, Choice
 from splitserve.gateway.sessions.reader import BATCH_SIZE, SessionReader
 
-_OPENING_EVENT_COUNT = 4
 _STATUSES = {
     None: "in_progress",
     "stop": "completed",
@@ -24,7 +24,6 @@ _STATUSES = {
     "error": "failed",
 }
 
-_Event = tuple[str, Json]  # The type and the other fields.
 _encode_json = msgspec.json.Encoder().encode
 
 
@@ -35,10 +34,15 @@ class ResponseEncoder:
         self._reader = reader
         self._metadata = metadata
         self._instructions = instructions
-        self._text_parts: list[str] = []
-        self._next_number = 0
-        self._item_id = format_response_id(reader.snapshot.request.session_id, "msg_")
-        self._part_fields = {"item_id": self._item_id, "output_index": 0, "content_index": 0}
+        self._output = ResponseOutput(reader)
+        self._is_closed = False
+        self._next_number = 0  # Of the first of `_unsent_events`.
+        response = self._build_initial_response()
+        self._unsent_events: list[Event] = [
+            ("response.created", {"response": response}),
+            ("response.in_progress", {"response": response}),
+            *self._output.open_output(),
+        ]
 
     def build_response(self, text: str) -> Json:
         """Return the current state, given the `text` of every token."""
@@ -54,38 +58,32 @@ class ResponseEncoder:
             response["error"] = {"code": "server_error", "message": FAILURE_MESSAGE}
         if reader.metadata.return_token_ids:
             response["token_ids"] = reader.snapshot.token_ids[: reader.position]
-        item_status = "incomplete" if status in ("cancelled", "failed") else status
-        return response | {"output": [self._build_item(item_status, [_build_part(text)])]}
+        return response | {"output": self._output.build_items(text, self._get_item_status())}
 
     async def skip_events(self, starting_after: int) -> None:
         """Make the stream start after the event with this sequence number."""
         reader = self._reader
-        self._next_number = starting_after + 1
-        self._text_parts.append(await reader.read_text(self._next_number - _OPENING_EVENT_COUNT))
-        event_count = _OPENING_EVENT_COUNT + reader.position
-        if reader.finish_reason is not None and not reader.has_unread_tokens:
-            event_count += len(self._closing_events)
-        if starting_after >= event_count:
-            expected = f"at most the last sequence_number, {event_count - 1}"
-            raise create_value_error("starting_after", expected, starting_after)
+        while True:
+            self._take_events(starting_after + 1 - self._next_number)
+            if self._next_number > starting_after:
+                return
+            if reader.has_unread_tokens:
+                token_count = min(starting_after + 1 - self._next_number, BATCH_SIZE)
+                await reader.work_queue.run_call(partial(self._read_tokens, token_count))
+            elif reader.finish_reason not in (None, "error") and not self._is_closed:
+                self._add_closing_events()
+            else:
+                expected = f"at most the last sequence_number, {self._next_number - 1}"
+                raise create_value_error("starting_after", expected, starting_after)
 
     # EventEncoder
 
     def encode_start(self, choice: Choice) -> bytes:
-        response, item = self._build_initial_response(), self._build_item("in_progress", [])
-        events: list[_Event] = [
-            ("response.created", {"response": response}),
-            ("response.in_progress", {"response": response}),
-            ("response.output_item.added", {"output_index": 0, "item": item}),
-            ("response.content_part.added", {**self._part_fields, "part": _build_part("")}),
-        ]
-        return b"".join(map(self._encode_next_event, events[self._next_number :]))
+        return b"" if self._is_closed else self._encode_events()
 
     def encode_tokens(self, choice: Choice) -> bytes:
-        events: list[bytes] = []
-        while self._reader.has_unread_tokens and len(events) < BATCH_SIZE:
-            events.append(self._encode_next_event(self._append_text(*self._reader.read_batch(1))))
-        return b"".join(events)
+        self._read_tokens(BATCH_SIZE)
+        return self._encode_events()
 
     def encode_status(self, choice: Choice) -> bytes:
         if not (pause_fields := self._reader.get_pause_fields()):
@@ -95,46 +93,43 @@ class ResponseEncoder:
         return _encode_event("keepalive", fields, self._next_number - 1)
 
     def encode_finish(self, choice: Choice) -> bytes:
-        return self._encode_closing_events(len(self._closing_events) - 1)
+        if not self._is_closed:
+            self._add_closing_events()
+        return self._encode_events(end_index=-1)
 
     def encode_end(self) -> bytes:
-        return self._encode_closing_events(len(self._closing_events))
+        return self._encode_events()
 
     def encode_error(self, error: ApiError) -> bytes:
         # The documented event is flat, but the SDKs raise only if it has an `error` object.
         fields = {"code": error.code, "message": error.message, "param": error.field}
         return _encode_event("error", fields | error.build_body(), self._next_number - 1)
 
-    @cached_property
-    def _closing_events(self) -> list[_Event]:
-        """Valid once the last token has been read."""
-        held_text = self._reader.flush_text()
-        events = [self._append_text(held_text, [])] if held_text else []
-        text = "".join(self._text_parts)
-        response = self.build_response(text)
-        outcome = "completed" if response["status"] == "completed" else "incomplete"
-        return [
-            *events,
-            ("response.output_text.done", {**self._part_fields, "text": text, "logprobs": []}),
-            ("response.content_part.done", {**self._part_fields, "part": _build_part(text)}),
-            ("response.output_item.done", {"output_index": 0, "item": response["output"][0]}),
-            (f"response.{outcome}", {"response": response}),
-        ]
+    def _read_tokens(self, max_count: int) -> None:
+        end_position = self._reader.position + max_count
+        while self._reader.has_unread_tokens and self._reader.position < end_position:
+            self._unsent_events += self._output.read_token()
 
-    def _encode_closing_events(self, end_index: int) -> bytes:
-        start_index = self._next_number - _OPENING_EVENT_COUNT - self._reader.position
-        return b"".join(map(self._encode_next_event, self._closing_events[start_index:end_index]))
+    def _add_closing_events(self) -> None:
+        self._is_closed = True
+        self._unsent_events += self._output.close_output(self._get_item_status())
+        response = self.build_response(self._output.text)
+        self._unsent_events.append((f"response.{self._get_item_status()}", {"response": response}))
 
-    def _append_text(self, text: str, token_ids: list[int]) -> _Event:
-        self._text_parts.append(text)
-        fields = {**self._part_fields, "delta": text, "logprobs": []}
-        if self._reader.metadata.return_token_ids:
-            fields["token_ids"] = token_ids
-        return "response.output_text.delta", fields
+    def _take_events(self, end_index: int | None) -> list[Event]:
+        events = self._unsent_events[:end_index]
+        del self._unsent_events[:end_index]
+        self._next_number += len(events)
+        return events
 
-    def _encode_next_event(self, event: _Event) -> bytes:
-        self._next_number += 1
-        return _encode_event(*event, self._next_number - 1)
+    def _encode_events(self, end_index: int | None = None) -> bytes:
+        first_number = self._next_number
+        events = enumerate(self._take_events(end_index), first_number)
+        return b"".join([_encode_event(*event, number) for number, event in events])
+
+    def _get_item_status(self) -> str:
+        status = _STATUSES[self._reader.finish_reason]
+        return "incomplete" if status in ("cancelled", "failed") else status
 
     def _build_initial_response(self) -> Json:
         session, metadata = self._reader.snapshot.request, self._metadata
@@ -162,15 +157,7 @@ class ResponseEncoder:
             "tools": [],
             "tool_choice": "none",
             "parallel_tool_calls": False,
-        }
-
-    def _build_item(self, status: str, content: list[Json]) -> Json:
-        return {
-            "id": self._item_id,
-            "type": "message",
-            "role": "assistant",
-            "status": status,
-            "content": content,
+            **msgspec.json.decode(metadata.echoed_fields, type=dict[str, msgspec.Raw]),
         }
 
     def _build_usage(self) -> Json:
@@ -186,10 +173,6 @@ class ResponseEncoder:
             "output_tokens_details": {"reasoning_tokens": 0},
             "total_tokens": reader.prompt_length + reader.position,
         }
-
-
-def _build_part(text: str) -> Json:
-    return {"type": "output_text", "text": text, "annotations": [], "logprobs": []}
 
 
 def _encode_event(event_type: str, fields: Json, sequence_number: int) -> bytes:

@@ -1,23 +1,27 @@
 """Validates and tokenizes a request of the Responses API."""
 
-from typing import Annotated
+from collections.abc import Mapping
+from typing import Annotated, Any, Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from splitserve.gateway.errors import Json
 from splitserve.gateway.openai.conversation import compute_checksum, locate_messages
+from splitserve.gateway.openai.response_items import convert_items, get_referenced_id
 from splitserve.gateway.sessions.metadata import ResponseMetadata
-from splitserve.model.messages import BaseMessage, Message, TextPart
-from splitserve.model.request import Generation, GenerationRequest, TokenLimit, encode_messages
-from splitserve.model.request_fields import PartialObject, create_error, parse_object
+from splitserve.model.messages import Message
+from splitserve.model.request import Generation, GenerationRequest, TokenLimit
+from splitserve.model.request_fields import PartialObject, RequestObject, create_error, parse_object
 from splitserve.model.tokenizer import Tokenizer
 
 MAX_METADATA_SIZE = 128 * 1024  # Well below the size of the token log's largest record.
+MAX_ECHOED_SIZE = 128 * 1024
+MAX_REFERENCE_COUNT = 256
 
 _NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
     "include": ([], ["reasoning.encrypted_content"]),  # The output has no reasoning item.
-    "reasoning": ({},),
-    "text": ({}, {"format": {"type": "text"}}),
+    "reasoning": ({}, {"effort": "none"}),
     "truncation": ("disabled",),
 }
 _UserMetadata = Annotated[  # OpenAI's limits.
@@ -26,51 +30,78 @@ _UserMetadata = Annotated[  # OpenAI's limits.
 ]
 
 
-class InputPart(TextPart):
-    TYPE_VALUES = ("input_text", "output_text")
-    DESCRIPTION = 'an object with type "input_text" or "output_text"'
-
-
-class InputMessage(BaseMessage[InputPart]):
-    IGNORED_FIELDS = frozenset({"type", "id", "status"})
-
-
-class HistoryReference(PartialObject):
-    """The field that the gateway must resolve before it can tokenize the request."""
+class HistoryReferences(PartialObject):
+    """The fields that the gateway must resolve before it can tokenize the request."""
 
     previous_response_id: str | None = None
+    input: Any = None
+
+    def list_item_ids(self) -> list[str]:
+        items = self.input if isinstance(self.input, list) else ()
+        item_ids = [item_id for item_id in map(get_referenced_id, items) if item_id is not None]
+        if len(item_ids) > MAX_REFERENCE_COUNT:
+            raise create_error("input", f"has more than {MAX_REFERENCE_COUNT} item references")
+        if len(set(item_ids)) < len(item_ids):
+            raise create_error("input", "refers to the same item more than once")
+        return item_ids
+
+
+class _TextOptions(RequestObject):
+    format: dict[str, Any] | None = None
+    verbosity: Literal["medium"] = "medium"
 
 
 class ResponseRequest(GenerationRequest, kw_only=True):
     PROMPT_FIELD = "input"
+    TOKEN_LIMIT_FIELDS = ("max_output_tokens",)
     NEUTRAL_VALUES = GenerationRequest.NEUTRAL_VALUES | _NEUTRAL_VALUES
 
-    input: str | Annotated[list[InputMessage], msgspec.Meta(min_length=1)]
+    input: str | Annotated[list[Any], msgspec.Meta(min_length=1)]
     instructions: str = ""
     previous_response_id: str | None = None
     max_output_tokens: TokenLimit | None = None
     background: bool = False
     store: bool = True
     metadata: _UserMetadata = msgspec.field(default_factory=dict)
+    text: _TextOptions = msgspec.field(default_factory=_TextOptions)
 
-    def get_token_limit(self) -> tuple[str, int | None]:
-        return "max_output_tokens", self.max_output_tokens
+    def get_response_format(self) -> tuple[str, object]:
+        return "text.format", self.text.format
 
-    def list_messages(self, history: list[Message]) -> list[Message]:
+    def encode_echoed_fields(self) -> bytes:
+        fields: Json = {"text": self.text} if self.text.format else {}
+        if self.tools:
+            fields["tools"], fields["tool_choice"] = self.tools, self.tool_choice
+            fields["parallel_tool_calls"] = self.parallel_tool_calls
+        try:
+            data = msgspec.json.encode(fields)
+        except RecursionError:
+            raise create_error("tools", "or text is nested too deeply") from None
+        if len(data) > MAX_ECHOED_SIZE:
+            raise create_error("tools", f"and text have {len(data)} bytes, above {MAX_ECHOED_SIZE}")
+        return data
+
+    def list_messages(
+        self, history: list[Message], stored_items: Mapping[str, Json]
+    ) -> list[Message]:
         messages = [{"role": "system", "content": self.instructions}] if self.instructions else []
         messages += history
         if isinstance(self.input, str):
             return [*messages, {"role": "user", "content": self.input}]
-        return messages + [message.format_for_template() for message in self.input]
+        return messages + convert_items(self.input, stored_items)
 
 
 def parse_response_request(
-    body: Json, history: list[Message], tokenizer: Tokenizer, context_length: int
+    body: Json,
+    history: list[Message],
+    stored_items: Mapping[str, Json],
+    tokenizer: Tokenizer,
+    context_length: int,
 ) -> tuple[Generation, ResponseMetadata]:
     """`history` is the conversation of `previous_response_id`. Raises `RequestError`."""
     request = parse_object(body, ResponseRequest)
-    messages = request.list_messages(history)
-    prompt = encode_messages("input", messages, tokenizer)
+    messages = request.list_messages(history, stored_items)
+    prompt = request.encode_messages(messages, tokenizer)
     generation = request.build_generation(prompt, tokenizer, context_length)
 
     metadata = ResponseMetadata(
@@ -88,4 +119,4 @@ def parse_response_request(
     if (size := len(msgspec.msgpack.encode(metadata))) > MAX_METADATA_SIZE:
         problem = f"needs {size} bytes of storage beside its tokens, above {MAX_METADATA_SIZE}"
         raise create_error("input", problem)
-    return generation, metadata
+    return generation, replace(metadata, echoed_fields=request.encode_echoed_fields())

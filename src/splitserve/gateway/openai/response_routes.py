@@ -2,20 +2,24 @@
 
 from functools import partial
 
+import msgspec
 from fastapi import APIRouter, Request, Response
 
-from splitserve.gateway.errors import ApiError, JsonResponse
+from splitserve.gateway.errors import ApiError, Json, JsonResponse
 from splitserve.gateway.limits.request_scope import get_request_scope
 from splitserve.gateway.limits.work_queue import get_work_queue
 from splitserve.gateway.openai import requests
 from splitserve.gateway.openai.conversation import restore_messages
 from splitserve.gateway.openai.response_encoder import ResponseEncoder
-from splitserve.gateway.openai.response_requests import HistoryReference, parse_response_request
+from splitserve.gateway.openai.response_items import convert_items
+from splitserve.gateway.openai.response_output import ResponseOutput
+from splitserve.gateway.openai.response_requests import HistoryReferences, parse_response_request
 from splitserve.gateway.sessions.coordinators import CoordinatorPool
 from splitserve.gateway.sessions.event_stream import EventStream
 from splitserve.gateway.sessions.ids import (
     create_not_found_error,
     format_response_id,
+    get_item_response_id,
     parse_response_id,
 )
 from splitserve.gateway.sessions.metadata import ResponseMetadata
@@ -42,8 +46,8 @@ class ResponseRoutes:
         router.delete("/v1/responses/{response_id}")(self.delete_response)
 
     async def create_response(self, request: Request) -> Response:
-        is_streamed, session = await self._parse_request(request)
-        [choice] = await self._sessions.open_choices(request, session)
+        is_streamed, sessions = await self._parse_request(request)
+        [choice] = await self._sessions.open_choices(request, sessions)
         metadata = choice.reader.metadata.response
         assert metadata is not None
         if metadata.background:
@@ -84,27 +88,31 @@ class ResponseRoutes:
         await self._sessions.delete_sessions(request, [parse_response_id(response_id)])
         return JsonResponse({"id": response_id, "object": "response.deleted", "deleted": True})
 
-    async def _parse_request(self, request: Request) -> tuple[bool, SessionRequest]:
+    async def _parse_request(self, request: Request) -> tuple[bool, list[SessionRequest]]:
         """Return `stream` and the session. The body is decoded twice, so that it waits as bytes."""
         request_scope, tokenizer = get_request_scope(request), self._tokenizer
 
-        def parse_previous_id() -> str | None:
+        def parse_references() -> tuple[str | None, list[str]]:
             body = requests.parse_body(request_scope.body)
             requests.check_model(body.get("model", tokenizer.name), tokenizer)
-            return parse_object(body, HistoryReference).previous_response_id
+            references = parse_object(body, HistoryReferences)
+            return references.previous_response_id, references.list_item_ids()
 
-        def parse_session() -> tuple[bool, SessionRequest]:
+        def parse_session() -> tuple[bool, list[SessionRequest]]:
             body = requests.parse_body(request_scope.body)
-            generation, metadata = parse_response_request(body, history, tokenizer, context_length)
+            generation, metadata = parse_response_request(
+                body, history, items, tokenizer, context_length
+            )
             options = parse_object(body, requests.DeliveryOptions)
-            return options.stream, requests.build_session_request(
-                request, body, options, generation, tokenizer.name, chat=True, response=metadata
+            return options.stream, requests.build_session_requests(
+                request, body, options, [generation], tokenizer.name, chat=True, response=metadata
             )
 
-        previous_id = await get_work_queue(request).run_call(parse_previous_id)
+        previous_id, item_ids = await get_work_queue(request).run_call(parse_references)
         context_length = await self._pool.get_context_length()
         history = [] if previous_id is None else await self._fetch_history(request, previous_id)
-        history_size = sum(len(message["content"]) for message in history)
+        items = await self._fetch_items(request, item_ids)
+        history_size = len(msgspec.msgpack.encode((history, items)))
         result = await request_scope.run_in_thread(parse_session, history_size)
         request_scope.release_body()
         return result
@@ -123,22 +131,45 @@ class ResponseRoutes:
 
     async def _fetch_history(self, request: Request, response_id: str) -> list[Message]:
         """Return a response's messages and answer. As at OpenAI, its instructions are omitted."""
-        field = "previous_response_id"
+        reader = await self._fetch_ended_response(
+            request, response_id, "previous_response_id", "previous_response_not_found"
+        )
+        metadata = _get_stored_metadata(reader)
+        messages = await self._restore_messages(reader, metadata)
+        answer = convert_items(await _read_output(reader), stored_items={})
+        return messages[int(metadata.has_instructions) :] + answer
+
+    async def _fetch_items(self, request: Request, item_ids: list[str]) -> dict[str, Json]:
+        """Return by id the output items of the responses that `item_ids` belong to."""
+        items: dict[str, Json] = {}
+        for item_id in item_ids:
+            if item_id not in items and (response_id := get_item_response_id(item_id)):
+                reader = await self._fetch_ended_response(
+                    request, response_id, "input", "item_not_found"
+                )
+                items |= {item["id"]: item for item in await _read_output(reader)}
+            if item_id not in items:
+                message = (
+                    f"input refers to {item_id[:100]!r}, which is no item of a stored response"
+                )
+                raise ApiError(400, "item_not_found", message, "input")
+        return items
+
+    async def _fetch_ended_response(
+        self, request: Request, response_id: str, field: str, not_found_code: str
+    ) -> SessionReader:
         try:
-            session_id = parse_response_id(response_id)
-            reader = await self._sessions.fetch_session(request, session_id)
-            metadata = _get_stored_metadata(reader)
+            reader = await self._sessions.fetch_session(request, parse_response_id(response_id))
+            _get_stored_metadata(reader)
         except ApiError as error:
             if error.code != "session_not_found":
                 raise
-            message = f"{field} is not a stored response: {error.message}"
-            raise ApiError(400, "previous_response_not_found", message, field) from None
+            message = f"the target of {field} is not a stored response: {error.message}"
+            raise ApiError(400, not_found_code, message, field) from None
         if reader.finish_reason is None:
-            message = f"{field} {response_id} is in progress; wait for its end or cancel it"
+            message = f"{field} refers to {response_id}, which is in progress; wait or cancel it"
             raise ApiError(400, "invalid_value", message, field)
-        messages = await self._restore_messages(reader, metadata)
-        answer = {"role": "assistant", "content": await reader.read_text() + reader.flush_text()}
-        return [*messages[int(metadata.has_instructions) :], answer]
+        return reader
 
     async def _restore_messages(
         self, reader: SessionReader, metadata: ResponseMetadata
@@ -163,6 +194,11 @@ class ResponseRoutes:
         if metadata.has_instructions:
             instructions = (await self._restore_messages(reader, metadata))[0]["content"]
         return ResponseEncoder(reader, metadata, instructions)
+
+
+async def _read_output(reader: SessionReader) -> list[Json]:
+    text = await reader.read_text() + reader.flush_text()
+    return ResponseOutput(reader).build_items(text, "completed")
 
 
 def _get_stored_metadata(reader: SessionReader) -> ResponseMetadata:

@@ -9,12 +9,7 @@ from splitserve.gateway.errors import Json, JsonResponse
 from splitserve.gateway.limits.request_scope import get_request_scope
 from splitserve.gateway.openai.requests import check_model, parse_body
 from splitserve.gateway.sessions.coordinators import CoordinatorPool
-from splitserve.model.request import (
-    ChatMessages,
-    GenerationRequest,
-    check_token_ids,
-    encode_messages,
-)
+from splitserve.model.request import ChatRequest, GenerationRequest, check_token_ids
 from splitserve.model.request_fields import RequestBody, parse_object
 from splitserve.model.tokenizer import Tokenizer
 
@@ -34,11 +29,10 @@ class _TokenizePromptRequest(_TokenizerRequest):
     return_token_strs: bool = False
 
 
-class _TokenizeChatRequest(_TokenizerRequest):
+class _TokenizeChatRequest(ChatRequest, kw_only=True):
     # The chat template adds the special tokens.
     NEUTRAL_VALUES = RequestBody.NEUTRAL_VALUES | {"add_special_tokens": (False,)}
 
-    messages: ChatMessages
     return_token_strs: bool = False
 
 
@@ -78,8 +72,7 @@ class TokenizerRoutes:
         request: _TokenizeChatRequest | _TokenizePromptRequest
         if "messages" in body:
             request = parse_object(body, _TokenizeChatRequest)
-            messages = [message.format_for_template() for message in request.messages]
-            token_ids = encode_messages("messages", messages, tokenizer)
+            [token_ids] = request.encode_prompts(tokenizer)
         else:
             request = parse_object(body, _TokenizePromptRequest)
             token_ids = tokenizer.encode_text(

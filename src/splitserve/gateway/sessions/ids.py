@@ -10,10 +10,11 @@ import secrets
 
 from splitserve.gateway.errors import ApiError
 
-MAX_CHOICE_COUNT = 16
+MAX_CHOICE_COUNT = 32  # Of all the prompts of a request.
 
 _COMPLETION_ID = re.compile("(sess-[0-9a-f]{32})(?:-([1-9][0-9]?))?")
 _RESPONSE_ID = re.compile("resp_([0-9a-f]{32})")
+_ITEM_ID = re.compile("(?:msg|fc)_([0-9a-f]{32})(?:_[0-9]+)?")
 
 
 def create_session_id() -> str:
@@ -36,8 +37,23 @@ def parse_completion_id(completion_id: str) -> list[str]:
     return [match[1], *(derive_session_id(match[1], index) for index in range(1, choice_count))]
 
 
-def format_response_id(session_id: str, prefix: str = "resp_") -> str:
-    return prefix + session_id.removeprefix("sess-")
+def format_response_id(session_id: str) -> str:
+    return "resp_" + session_id.removeprefix("sess-")
+
+
+def format_item_id(session_id: str, call_index: int | None = None) -> str:
+    """Return the id of a response's message, or of one of its `function_call` items."""
+    digits = session_id.removeprefix("sess-")
+    return f"msg_{digits}" if call_index is None else f"fc_{digits}_{call_index}"
+
+
+def get_item_response_id(item_id: str) -> str | None:
+    match = _ITEM_ID.fullmatch(item_id)
+    return f"resp_{match[1]}" if match else None
+
+
+def format_call_id(session_id: str, call_index: int) -> str:
+    return "call_" + derive_session_id(session_id, f"call {call_index}")[-24:]
 
 
 def parse_response_id(response_id: str) -> str:

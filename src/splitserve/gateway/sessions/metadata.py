@@ -1,9 +1,10 @@
 """What a gateway logs with a session, so that every gateway answers for it identically."""
 
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
+from splitserve.model.tools.parser import ToolSettings
 from splitserve.protocol.session import SessionRequest
 
 
@@ -15,6 +16,7 @@ class MessageSpan(msgspec.Struct, frozen=True, array_like=True):
     start: int = 0
     end: int = 0
     suffix: str = ""
+    other_fields: dict[str, Any] | None = None  # `tool_calls` or `tool_call_id`.
 
 
 class ResponseMetadata(msgspec.Struct, frozen=True):
@@ -28,6 +30,7 @@ class ResponseMetadata(msgspec.Struct, frozen=True):
     store: bool
     max_output_tokens: int | None
     user_metadata: dict[str, str]
+    echoed_fields: bytes = b"{}"  # JSON: `tools` and the like, which a response repeats.
 
 
 class SessionMetadata(msgspec.Struct, frozen=True):
@@ -42,6 +45,8 @@ class SessionMetadata(msgspec.Struct, frozen=True):
     response: ResponseMetadata | None = None
     version: Literal[1] = 1
     store: bool = True  # Of a completion. It affects no token, so version 1 readers may skip it.
+    prompt_count: int = 1  # Each prompt has an equal number of consecutive choices.
+    tools: ToolSettings | None = None
 
     @property
     def is_stored(self) -> bool:

@@ -84,8 +84,11 @@ class SessionClient:
         for deletion in self._deletions:
             deletion.cancel()
 
-    async def open_choices(self, request: Request, session: SessionRequest) -> list[Choice]:
-        """Create `session` and one more session for each further choice, unless they exist."""
+    async def open_choices(
+        self, request: Request, sessions: Sequence[SessionRequest]
+    ) -> list[Choice]:
+        """Create a session for each choice, unless it exists. `sessions` has one per prompt."""
+        session = sessions[0]
         get_request_scope(request).reserve_requests(get_metadata(session).choice_count - 1)
         subscription = self._subscribe_for_request(request, session.session_id, session)
         first = await self._wait_for_choice(request, 0, subscription)
@@ -93,10 +96,15 @@ class SessionClient:
         stored = first.reader.snapshot.request
         check_repeated_request(session, stored)
         subscriptions = {}
+        choices_per_prompt = first.reader.metadata.choice_count // len(sessions)
         for index in range(1, first.reader.metadata.choice_count):
             session_id = derive_session_id(stored.session_id, index)
-            sampling = replace(stored.sampling, seed=(stored.sampling.seed + index) % 2**64)
-            sibling = replace(stored, session_id=session_id, sampling=sampling)
+            prompt_index, seed_offset = divmod(index, choices_per_prompt)
+            base = sessions[prompt_index] if prompt_index else stored
+            sampling = replace(stored.sampling, seed=(stored.sampling.seed + seed_offset) % 2**64)
+            sibling = replace(
+                base, session_id=session_id, sampling=sampling, metadata=stored.metadata
+            )
             subscriptions[index] = self._subscribe_for_request(request, session_id, sibling)
         try:
             others = [await self._wait_for_choice(request, *item) for item in subscriptions.items()]

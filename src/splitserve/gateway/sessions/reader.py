@@ -1,6 +1,7 @@
 """Reads a session's tokens as text."""
 
 from functools import partial
+from typing import NamedTuple
 
 from splitserve.gateway.limits.work_queue import WorkQueue
 from splitserve.gateway.sessions.metadata import get_metadata, get_prompt_ids
@@ -9,6 +10,12 @@ from splitserve.model.tokenizer import Tokenizer
 from splitserve.protocol.session import FinishReason, SessionSnapshot
 
 BATCH_SIZE = 256  # Tokens decoded in one turn of the event loop.
+
+
+class CallDelta(NamedTuple):
+    call_index: int
+    name: str | None  # Only in a call's first delta.
+    arguments: str
 
 
 class SessionReader:
@@ -25,7 +32,9 @@ class SessionReader:
         self.snapshot = snapshot
         self.metadata = get_metadata(snapshot.request)
         self.position = 0
-        self._decoder = tokenizer.create_decoder(self.metadata.stop)
+        self._decoder = tokenizer.create_decoder(self.metadata.stop, self.metadata.tools)
+        self.tool_calls = self._decoder.tool_calls  # It grows as tokens are read.
+        self._popped_lengths: dict[int, int] = {}  # Of each call's arguments.
         self.logprob_formatter: LogprobFormatter | None = None
         if snapshot.request.sampling.logprob_bytes:
             self.logprob_formatter = LogprobFormatter(
@@ -78,6 +87,16 @@ class SessionReader:
     def flush_text(self) -> str:
         """Return the text that the decoder held back. Call it after the last token."""
         return self._decoder.flush_text()
+
+    def pop_call_deltas(self) -> list[CallDelta]:
+        """Return what `tool_calls` has gained since the previous call of this method."""
+        deltas, lengths = [], self._popped_lengths
+        for index in range(max(len(lengths) - 1, 0), len(self.tool_calls)):
+            call = self.tool_calls[index]
+            if arguments := call.arguments[lengths.get(index, 0) :]:
+                deltas.append(CallDelta(index, None if index in lengths else call.name, arguments))
+                lengths[index] = len(call.arguments)
+        return deltas
 
     def get_pause_fields(self) -> dict[str, str]:
         # A pause is reported with the last delivered position, so it follows the replayed tokens.

@@ -1,0 +1,62 @@
+"""Decoding of an answer, one token at a time."""
+
+import codecs
+from collections.abc import Sequence
+
+from splitserve.model.tools.parser import ToolCall, ToolCallParser, ToolSettings
+
+
+class TextDecoder:
+    """Decodes one stream of tokens. The text ends before the first stop string."""
+
+    def __init__(self, token_bytes: Sequence[bytes], stop: Sequence[str]) -> None:
+        self._token_bytes = token_bytes
+        self._stop = stop
+        self._utf8_decoder = codecs.getincrementaldecoder("utf-8")(errors="replace")
+        self._pending_text = ""
+        self.stopped = False
+        self.tool_calls: Sequence[ToolCall] = ()
+
+    def push_token(self, token_id: int) -> str:
+        """Return new text, except an incomplete character or a possible start of a stop string."""
+        text = self._utf8_decoder.decode(self._token_bytes[token_id])
+        return self._filter_text(text) if self._stop else text
+
+    def flush_text(self) -> str:
+        """Return the remaining text after the last token. An incomplete character is U+FFFD."""
+        text = self._filter_text(self._utf8_decoder.decode(b"", final=True)) + self._pending_text
+        self._pending_text = ""
+        return text
+
+    def _filter_text(self, new_text: str) -> str:
+        if self.stopped:
+            return ""
+        text, self._pending_text = self._pending_text + new_text, ""
+        if indices := [index for stop in self._stop if (index := text.find(stop)) >= 0]:
+            self.stopped = True
+            return text[: min(indices)]
+        for index in range(len(text)):
+            suffix = text[index:]
+            if any(stop.startswith(suffix) for stop in self._stop):
+                self._pending_text = suffix
+                return text[:index]
+        return text
+
+
+class ToolCallDecoder(TextDecoder):
+    """The text ends before the first tool call, and `tool_calls` grows from there on."""
+
+    def __init__(
+        self, token_bytes: Sequence[bytes], stop: Sequence[str], settings: ToolSettings
+    ) -> None:
+        super().__init__(token_bytes, stop)
+        self._parser = ToolCallParser(settings)
+        self.tool_calls = self._parser.calls
+
+    def push_token(self, token_id: int) -> str:
+        text = self._parser.push_text(super().push_token(token_id))
+        self.stopped |= self._parser.is_finished
+        return text
+
+    def flush_text(self) -> str:
+        return self._parser.push_text(super().flush_text()) + self._parser.flush_text()
