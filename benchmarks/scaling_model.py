@@ -18,10 +18,10 @@ import typer
 from benchmarks.scheduler_model import FRAME_OVERHEAD_BYTES, Users, World
 from splitserve.coordinator.core import CoordinatorCore
 from splitserve.coordinator.gateway_server import GatewayServer
-from splitserve.coordinator.server import ANNOUNCEMENT_INTERVAL_S
 from splitserve.protocol.session import Announcement
 from splitserve.scheduler.core import SchedulerCore
 from splitserve.settings import Settings
+from splitserve.timeouts import DEFAULT_TIMEOUTS
 from splitserve.tokenlog import log as token_log
 from splitserve.tokenlog.catalog import Catalog
 from splitserve.tokenlog.entries import EpochAdvanced
@@ -118,7 +118,7 @@ def start_announcements(world):
     server = GatewayServer(None, build_announcement, None)
     for gateway in world.clients:
         server.handle_open(GatewayConnection(world, gateway))
-    world.leader.call_repeatedly(ANNOUNCEMENT_INTERVAL_S, server.send_announcement)
+    world.leader.call_repeatedly(DEFAULT_TIMEOUTS.heartbeat_interval_s, server.send_announcement)
 
 
 def measure_load(world):

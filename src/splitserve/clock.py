@@ -1,23 +1,36 @@
 """The time as the core sees it."""
 
+from splitserve.timeouts import DEFAULT_TIMEOUTS, Timeouts
+
 TICK_INTERVAL_S = 0.005
 MAX_ADVANCE_S = 3 * TICK_INTERVAL_S
-TAKEOVER_GRACE_S = 3.0  # Until then, workers that have not answered yet are not an outage.
+TAKEOVER_GRACE_S = DEFAULT_TIMEOUTS.takeover_grace_s
 
 
 class Clock:
-    """Seconds for which the coordinator has been running since its election.
+    """The seconds for which its owner has been running, and the timeouts that are measured in them.
 
-    The coordinator's own pauses do not count, so they never make a peer look late.
+    A gap above `max_advance_s` between two readings is the owner's own pause. The excess does not
+    count, so it never makes a peer look late.
     """
 
-    def __init__(self, monotonic_s: float) -> None:
+    def __init__(
+        self,
+        monotonic_s: float,
+        timeouts: Timeouts = DEFAULT_TIMEOUTS,
+        max_advance_s: float = MAX_ADVANCE_S,
+    ) -> None:
         self.now = 0.0
+        self.timeouts = timeouts
+        self._max_advance_s = max_advance_s
         self._monotonic_s = monotonic_s
 
-    def advance_to(self, monotonic_s: float) -> None:
-        self.now += min(monotonic_s - self._monotonic_s, MAX_ADVANCE_S)
+    def advance_to(self, monotonic_s: float) -> float:
+        """Return the seconds that count since the previous reading."""
+        elapsed_s = min(monotonic_s - self._monotonic_s, self._max_advance_s)
+        self.now += elapsed_s
         self._monotonic_s = monotonic_s
+        return elapsed_s
 
 
 class IntervalTimer:

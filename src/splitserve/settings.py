@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from splitserve.placement.replication import Replication
+from splitserve.timeouts import Timeouts
 
 
 @dataclass(frozen=True)
@@ -10,7 +11,7 @@ class Settings:
     # Steps in flight through one worker. A small fixed value saves CPU time, but leaves devices
     # idle. Set it if workers share their cores. See journal/batching.md.
     pipeline_depth: int | None = None
-    eviction_timeout_s: float = 15.0
+    eviction_timeout_s: float = Timeouts.eviction_s
     max_running: int = 256  # Sequences per group.
     max_queued: int = 256  # Sequences per tenant.
     has_credentials: bool = False  # Without them, only loopback workers may be added.
@@ -19,3 +20,7 @@ class Settings:
     # that suits a quiet host reroutes needlessly on a noisy one. Set it on dedicated hardware whose
     # jitter is known. See journal/failure-detection.md.
     fixed_deadline_s: float | None = None
+
+    @property
+    def timeouts(self) -> Timeouts:
+        return Timeouts(eviction_s=self.eviction_timeout_s)

@@ -5,7 +5,6 @@ import time
 
 import pytest
 
-from splitserve.gateway.sessions.coordinators import HOLD_TIMEOUT_S, SILENCE_TIMEOUT_S
 from splitserve.protocol.session import (
     DeleteSession,
     GetSession,
@@ -13,6 +12,7 @@ from splitserve.protocol.session import (
     SessionUpdates,
     StaleTermReport,
 )
+from splitserve.timeouts import DEFAULT_TIMEOUTS
 from tests.gateway.fake_coordinator import compute_tokens
 from tests.gateway.harness import SEED, TOKEN_COUNT, read_error
 from tests.helpers import wait_until
@@ -89,7 +89,7 @@ async def test_gateway_discounts_its_own_pause(harness):
     stream = await harness.open_stream_at(5)
     harness.active.is_silent = True
     await asyncio.sleep(0.05)
-    time.sleep(SILENCE_TIMEOUT_S + 0.5)
+    time.sleep(DEFAULT_TIMEOUTS.process_silence_s + 0.5)
     await asyncio.sleep(0.15)
     harness.active.is_silent = False
     await check_remaining_tokens(harness, stream)
@@ -111,7 +111,7 @@ async def test_outage_pauses_streams_and_refuses_requests_after_the_hold(harness
         harness.post_completion(),
         harness.post_completion(harness.start_gateway()),  # It has never seen a coordinator.
     )
-    assert time.monotonic() - start_time > HOLD_TIMEOUT_S - 0.5
+    assert time.monotonic() - start_time > DEFAULT_TIMEOUTS.request_hold_s - 0.5
     for response in responses:
         assert await read_error(response) == (503, "coordinator_unavailable")
     for _ in range(3):

@@ -8,8 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from splitserve.gateway.monitoring import monitor
 from splitserve.gateway.monitoring.recovery import LagHistory, Restoration, describe_recovery
+from splitserve.timeouts import Timeouts
 from tests.gateway.harness import fetch_metrics
 from tests.gateway.test_client import run_command, start_command
 from tests.helpers import TIMEOUT_S, wait_until
@@ -95,8 +95,9 @@ async def test_events_and_log_name_the_failure_the_response_and_the_recovery(har
     assert "every coordinator is running" in activity["recovery"]
 
 
-async def test_takeover_reports_no_worker_that_has_yet_to_connect(harness, monkeypatch):
-    monkeypatch.setattr(monitor, "TAKEOVER_TIMEOUT_S", TIMEOUT_S)
+async def test_takeover_reports_no_worker_that_has_yet_to_connect(harness):
+    timeouts = Timeouts(worker_down_s=TIMEOUT_S, request_hold_s=2 * TIMEOUT_S)
+    harness.url = harness.start_gateway(timeouts=timeouts)
     await wait_for_event(harness, "the cluster is healthy")
     fail_worker(harness.standby.status, 0)
     harness.fail_over()

@@ -25,9 +25,9 @@ from splitserve.client.responses import (
     read_output,
     read_usage,
 )
+from splitserve.timeouts import DEFAULT_TIMEOUTS
 
 CONNECT_TIMEOUT_S = 2.0
-RESPONSE_TIMEOUT_S = 15.0  # A gateway may hold a request for 5 s, and so may a coordinator.
 RECONNECT_DELAY_S = 0.05
 MAX_EVENT_SIZE = 2**22
 
@@ -123,7 +123,7 @@ class AsyncClient:
         while True:
             async with (
                 retries.run_attempt() as url,
-                asyncio.timeout(RESPONSE_TIMEOUT_S),
+                asyncio.timeout(DEFAULT_TIMEOUTS.client_response_s),
                 self._http.request(method, url + path, json=body) as response,
             ):
                 await check_response(response)
@@ -139,7 +139,7 @@ class AsyncClient:
         final_output = None
         while True:
             async with retries.run_attempt() as url, contextlib.AsyncExitStack() as resources:
-                async with asyncio.timeout(RESPONSE_TIMEOUT_S):
+                async with asyncio.timeout(DEFAULT_TIMEOUTS.client_response_s):
                     method = "POST" if body else "GET"
                     request = self._http.request(method, url + path, json=body, headers=headers)
                     response = await resources.enter_async_context(request)

@@ -32,7 +32,6 @@ from splitserve.tokenlog.store import LeadershipLostError, LogStore
 
 logger = logging.getLogger(__name__)
 
-ANNOUNCEMENT_INTERVAL_S = 0.1
 LOG_CHECK_INTERVAL_S = 0.5
 GC_THRESHOLD = 50_000  # More objects than a commit keeps alive, so that they are freed unscanned.
 HANDOVER_TIMEOUT_S = 0.5  # After this, a coordinator that has resigned is a candidate again.
@@ -46,7 +45,8 @@ class CoordinatorServer:
         self._endpoint = Endpoint(FromGateway, config.credentials)
         self._worker_endpoint = PooledEndpoint(FromWorker, config.credentials)
         self._probe = WorkerProbe(self._worker_endpoint)
-        self._leader_transfer = LeaderTransferMonitor(self._probe)
+        self._timeouts = config.settings.timeouts
+        self._leader_transfer = LeaderTransferMonitor(self._probe, self._timeouts)
         self._gateways = GatewayServer(
             self._dispatch_event,
             self._build_announcement,
@@ -176,7 +176,7 @@ class CoordinatorServer:
 
     async def _send_announcements(self) -> None:
         while True:
-            await asyncio.sleep(ANNOUNCEMENT_INTERVAL_S)
+            await asyncio.sleep(self._timeouts.heartbeat_interval_s)
             self._gateways.send_announcement()
 
     async def _check_log(self, log_store: LogStore) -> None:

@@ -30,6 +30,7 @@ from splitserve.model.request_fields import RequestError
 from splitserve.model.tokenizer import Tokenizer
 from splitserve.rpc.address import format_address, is_loopback, parse_address
 from splitserve.rpc.tls import Credentials, require_credentials
+from splitserve.timeouts import DEFAULT_TIMEOUTS, Timeouts
 
 logger = logging.getLogger(__name__)
 
@@ -47,6 +48,7 @@ class GatewaySettings:
     admin_key: str | None = field(default=None, repr=False)
     ssl_cert_file: Path | None = None
     ssl_key_file: Path | None = None
+    timeouts: Timeouts = DEFAULT_TIMEOUTS
 
     def __post_init__(self) -> None:
         if not self.coordinators:
@@ -76,7 +78,7 @@ class Gateway:
 
     def __init__(self, settings: GatewaySettings, tokenizer: Tokenizer) -> None:
         self._settings = settings
-        self._pool = CoordinatorPool(tokenizer.fingerprint)
+        self._pool = CoordinatorPool(tokenizer.fingerprint, settings.timeouts)
         self._monitor = Monitor(self._pool)
         connection_limit = get_connection_limit()
         limits = SharedLimits(connection_limit, settings.max_body_size)

@@ -14,8 +14,6 @@ from splitserve.tokenlog.entries import (
     TokensAppended,
 )
 
-STALL_TIMEOUT_S = 2.0  # Longer than the election of an etcd leader.
-OUTAGE_TIMEOUT_S = 5.0
 LOG_OUTAGE = "the token log has no quorum"
 
 
@@ -38,7 +36,7 @@ class CommitQueue:
     @property
     def lease_s(self) -> float:
         """How much longer generation may run ahead of the log without another commit."""
-        return self._committed_at + STALL_TIMEOUT_S - self._clock.now
+        return self._committed_at + self._clock.timeouts.log_stall_s - self._clock.now
 
     @property
     def is_stalled(self) -> bool:
@@ -46,7 +44,7 @@ class CommitQueue:
 
     @property
     def is_unavailable(self) -> bool:
-        return self._clock.now - self._committed_at > OUTAGE_TIMEOUT_S
+        return self._clock.now - self._committed_at > self._clock.timeouts.request_hold_s
 
     def append_entry(
         self,

@@ -6,6 +6,7 @@ import secrets
 from collections.abc import Callable
 from typing import NamedTuple
 
+from splitserve.timeouts import DEFAULT_TIMEOUTS
 from splitserve.tokenlog.keys import KeySpace
 from splitserve.tokenlog.leadership import Candidate, Leadership, decide_leadership
 from splitserve.tokenlog.reader import read_leader_record
@@ -19,7 +20,7 @@ from splitserve.tokenlog.store import (
 )
 from splitserve.tokenlog.waiting import retry_operation, wait_for_first
 
-TAKEOVER_TIMEOUT_S = 0.7  # A coordinator's store presumes a leader dead after this much silence.
+TAKEOVER_TIMEOUT_S = DEFAULT_TIMEOUTS.leader_s
 TRANSFER_POLL_INTERVAL_S = 0.025
 RECORD_POLL_INTERVAL_S = 1.0
 

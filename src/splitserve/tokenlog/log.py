@@ -15,6 +15,7 @@ import msgspec
 
 from splitserve.errors import get_first_error
 from splitserve.protocol.session import SessionRequest
+from splitserve.timeouts import DEFAULT_TIMEOUTS, Timeouts
 from splitserve.tokenlog.catalog import Catalog, build_index
 from splitserve.tokenlog.election import Election
 from splitserve.tokenlog.entries import LogEntry, StoredSession
@@ -34,7 +35,6 @@ logger = logging.getLogger(__name__)
 MIN_COMMIT_INTERVAL_S = 0.01
 MAX_COMMIT_INTERVAL_S = 0.025
 COMMIT_INTERVAL_PER_TOKEN_S = 15e-6
-HEARTBEAT_INTERVAL_S = 0.1
 # After a slower commit, the next request is sent first, and the listener works meanwhile.
 OVERLAP_THRESHOLD_S = 0.02
 REQUEST_SEND_TIME_S = 0.002
@@ -78,12 +78,14 @@ class TokenLog:
         listener: LogListener,
         retention_s: float,
         follower: LogFollower | None = None,
+        timeouts: Timeouts = DEFAULT_TIMEOUTS,
     ) -> None:
         self.counters = {"log_commits": 0, "log_commit_us": 0}
         leadership, self._store_writer = election
         self._store = store
         self._keys = leadership.keys
         self._listener = listener
+        self._timeouts = timeouts
         self._batch_start_time = time.monotonic()
         self._catalog = Catalog(retention_s)
         self._writer = LogWriter(self._keys, leadership.record, self._catalog)
@@ -198,7 +200,7 @@ class TokenLog:
             await asyncio.sleep(start_time + interval_s - time.monotonic())
         if not (batch.has_backlog or batch.has_maintenance):
             with contextlib.suppress(TimeoutError):
-                heartbeat_time = start_time + HEARTBEAT_INTERVAL_S
+                heartbeat_time = start_time + self._timeouts.heartbeat_interval_s
                 async with asyncio.timeout(heartbeat_time - time.monotonic()):
                     await self._has_work.wait()
 

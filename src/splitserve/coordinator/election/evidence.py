@@ -9,13 +9,8 @@ from collections.abc import Mapping
 
 from splitserve.protocol.session import LeaderReport
 from splitserve.rpc.endpoint import CONNECT_TIMEOUT_S
+from splitserve.timeouts import DEFAULT_TIMEOUTS, Timeouts
 
-REPORT_TIMEOUT_S = 0.5  # An older report is from a gateway that this standby has lost.
-# Longer than the news of a worker's answer takes to arrive from the active coordinator.
-OUTAGE_DURATION_S = 0.5
-# If the standby could not reach the workers either, the active coordinator gets time to reconnect.
-RECOVERY_DURATION_S = CONNECT_TIMEOUT_S + OUTAGE_DURATION_S
-GATEWAY_DURATION_S = 1.5  # Longer than a gateway takes to reconnect to the active coordinator.
 # If neither coordinator reaches every node, each still gets to serve for a while.
 MIN_STANDBY_S = 10.0
 DEGRADATION_DURATION_S = 2.0  # Longer than one late probe stays in the mean.
@@ -38,12 +33,13 @@ class _Condition:
 
 
 class TakeoverEvidence:
-    def __init__(self) -> None:
+    def __init__(self, timeouts: Timeouts = DEFAULT_TIMEOUTS) -> None:
+        self._timeouts = timeouts
         self._reports: dict[int, tuple[float, LeaderReport]] = {}  # By gateway id, with the time.
         self._lacks_gateways = _Condition()
         self._lacks_workers = _Condition()
         self._is_slower = _Condition()
-        self._required_outage_s = OUTAGE_DURATION_S
+        self._required_outage_s = self._timeouts.leader_report_s
         self._term_ended_at = -math.inf
         self._term_latency_s: float | None = None  # The lowest during this coordinator's last term.
 
@@ -78,9 +74,10 @@ class TakeoverEvidence:
         has_outage = any(report.unreachable_workers for report in reports)
         self._lacks_workers.update_value(now, has_outage and reaches_workers)
         if not has_outage:
-            self._required_outage_s = OUTAGE_DURATION_S
+            self._required_outage_s = self._timeouts.leader_report_s
         elif not reaches_workers:
-            self._required_outage_s = RECOVERY_DURATION_S
+            # The standby cannot reach them either, so the leader gets time to reconnect.
+            self._required_outage_s = CONNECT_TIMEOUT_S + self._timeouts.leader_report_s
 
         is_slower = any(self._is_faster(now, latencies, r.worker_latencies) for r in reports)
         self._is_slower.update_value(now, is_slower)
@@ -92,12 +89,13 @@ class TakeoverEvidence:
             return None
         if self._lacks_workers.has_lasted(now, self._required_outage_s):
             return "the active coordinator cannot reach workers that this one can"
-        if self._lacks_gateways.has_lasted(now, GATEWAY_DURATION_S):
+        if self._lacks_gateways.has_lasted(now, self._timeouts.process_silence_s):
             return "most gateways cannot reach the active coordinator"
         return None
 
     def _list_reports(self, now: float) -> list[LeaderReport]:
-        deadline = now - REPORT_TIMEOUT_S
+        # An older report is from a gateway that this standby has lost.
+        deadline = now - self._timeouts.leader_report_s
         self._reports = {key: item for key, item in self._reports.items() if item[0] > deadline}
         return [report for _, report in self._reports.values()]
 

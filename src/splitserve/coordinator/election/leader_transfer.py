@@ -12,6 +12,7 @@ from typing import NoReturn
 from splitserve.coordinator.election.evidence import TakeoverEvidence
 from splitserve.coordinator.election.worker_probe import WorkerProbe
 from splitserve.protocol.session import LeaderReport
+from splitserve.timeouts import Timeouts
 
 logger = logging.getLogger(__name__)
 
@@ -21,9 +22,9 @@ CHECK_INTERVAL_S = 0.1
 class LeaderTransferMonitor:
     """Feeds the gateways' reports and this coordinator's probes into `TakeoverEvidence`."""
 
-    def __init__(self, probe: WorkerProbe) -> None:
+    def __init__(self, probe: WorkerProbe, timeouts: Timeouts) -> None:
         self._probe = probe
-        self._evidence = TakeoverEvidence()
+        self._evidence = TakeoverEvidence(timeouts)
         self._is_active = False
         self._reached_address = ""
 

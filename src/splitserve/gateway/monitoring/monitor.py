@@ -28,7 +28,6 @@ logger = logging.getLogger(__name__)
 STATUS_INTERVAL_S = 0.1
 TRAFFIC_INTERVAL_S = 1.0
 RECOVERY_LOG_INTERVAL_S = 5.0
-TAKEOVER_TIMEOUT_S = 2.0  # A new coordinator reports each worker as down until it has connected.
 MAX_EVENT_COUNT = 100
 MAX_SAMPLE_COUNT = 120
 
@@ -119,7 +118,9 @@ class Monitor:
 
     def _record_changes(self, status: ClusterStatus | None, now: float) -> None:
         if (active := self._pool.last_active) and active.term != self._term:
-            self._term, self._takeover_ends_at = active.term, now + TAKEOVER_TIMEOUT_S
+            self._term = active.term
+            # A new coordinator reports each worker as down until it has connected.
+            self._takeover_ends_at = now + self._pool.timeouts.worker_down_s
             self._add_event("info", f"{active.name} is the active coordinator")
         if status is None:
             self._record_state("unavailable", str(self._pool.get_outage()), set())

@@ -9,6 +9,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
+from splitserve.clock import Clock
 from splitserve.gateway.errors import ApiError
 from splitserve.gateway.monitoring.clock_skew import ClockOffset
 from splitserve.gateway.sessions.reply_window import ReplyWindow, estimate_snapshot_size
@@ -32,12 +33,10 @@ from splitserve.rpc.connection import Connection
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.frame import Envelope
 from splitserve.rpc.tls import Credentials
+from splitserve.timeouts import DEFAULT_TIMEOUTS, Timeouts
 
 logger = logging.getLogger(__name__)
 
-SILENCE_TIMEOUT_S = 1.5
-HOLD_TIMEOUT_S = 5.0  # How long a request waits for an active coordinator.
-TICK_S = 0.1
 MAX_BATCH_LENGTH = 256  # A coordinator handles a batch without yielding to its heartbeats.
 
 Reply = Accepted | Refused | SessionSnapshot | SessionUpdate
@@ -76,7 +75,8 @@ class _Peer:
 class CoordinatorPool:
     """One connection to each coordinator. Only the active one's session traffic is used."""
 
-    def __init__(self, model_fingerprint: str) -> None:
+    def __init__(self, model_fingerprint: str, timeouts: Timeouts = DEFAULT_TIMEOUTS) -> None:
+        self.timeouts = timeouts
         self.last_active: Announcement | None = None  # Kept through an outage, for /status.
         self._model_fingerprint = model_fingerprint
         self._peers: dict[Connection, _Peer] = {}  # Only those heard from recently.
@@ -96,11 +96,11 @@ class CoordinatorPool:
                 tasks.create_task(
                     endpoint.maintain_connection(address, self, _create_failure_logger(address))
                 )
+            interval_s = self.timeouts.heartbeat_interval_s
+            clock = Clock(time.monotonic(), self.timeouts, max_advance_s=2 * interval_s)
             while True:
-                start_time = time.monotonic()
-                await asyncio.sleep(TICK_S)
-                # A longer interval is this process's own pause, and says nothing about its peers.
-                self._advance_time(min(time.monotonic() - start_time, 2 * TICK_S))
+                await asyncio.sleep(interval_s)
+                self._advance_time(clock.advance_to(time.monotonic()))
 
     def get_status(self) -> ClusterStatus | None:
         """Return None unless a coordinator is active."""
@@ -149,9 +149,9 @@ class CoordinatorPool:
         start_time = time.monotonic()
         while self.last_active is None:
             outage = self.get_outage()
-            if outage and _is_hold_expired(outage, time.monotonic() - start_time):
+            if outage and _is_hold_expired(outage, time.monotonic() - start_time, self.timeouts):
                 raise outage
-            await asyncio.sleep(TICK_S)
+            await asyncio.sleep(self.timeouts.heartbeat_interval_s)
         return self.last_active.context_length
 
     def send_exchange(self, exchange: Exchange) -> None:
@@ -202,12 +202,13 @@ class CoordinatorPool:
     def _advance_time(self, elapsed_s: float) -> None:
         for connection, peer in list(self._peers.items()):
             peer.silence_s += elapsed_s
-            if peer.silence_s > SILENCE_TIMEOUT_S:
+            if peer.silence_s > self.timeouts.process_silence_s:
                 del self._peers[connection]
         self._select_active()
         if outage := self.get_outage():
             for exchange in list(self._exchanges.values()):
-                exchange.handle_outage(outage, is_expired=_is_hold_expired(outage, exchange.held_s))
+                is_expired = _is_hold_expired(outage, exchange.held_s, self.timeouts)
+                exchange.handle_outage(outage, is_expired=is_expired)
                 exchange.held_s += elapsed_s
             self._report_stale_terms()
         self._report_to_standbys()
@@ -336,8 +337,8 @@ def _list_unreachable_workers(status: ClusterStatus) -> list[str]:
     return [addresses[name] for shard in shards for name in shard.workers]
 
 
-def _is_hold_expired(outage: ApiError, held_s: float) -> bool:
-    return held_s >= HOLD_TIMEOUT_S or outage.code == "model_mismatch"
+def _is_hold_expired(outage: ApiError, held_s: float, timeouts: Timeouts) -> bool:
+    return held_s >= timeouts.request_hold_s or outage.code == "model_mismatch"
 
 
 def _create_failure_logger(address: str) -> Callable[[str], None]:

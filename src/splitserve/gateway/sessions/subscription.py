@@ -12,7 +12,6 @@ from splitserve.gateway.sessions.coordinators import Command, CoordinatorPool
 from splitserve.gateway.sessions.feed import SessionFeed, SessionKey
 from splitserve.protocol.session import SessionRequest, SessionSnapshot, SessionUpdate
 
-SNAPSHOT_TIMEOUT_S = 5.0
 STATUS_CHECK_INTERVAL_S = 0.5
 
 
@@ -50,7 +49,7 @@ class Subscription:
     async def wait_for_snapshot(self) -> SessionSnapshot:
         """Return the shared copy, once it has all that was committed before this request."""
         waiter = asyncio.create_task(self._wait_for_current_feed())
-        deadline = time.monotonic() + SNAPSHOT_TIMEOUT_S
+        deadline = time.monotonic() + self._pool.timeouts.request_hold_s
         try:
             while not waiter.done():
                 # A coordinator holds a resumed subscription until the log has a quorum again. This

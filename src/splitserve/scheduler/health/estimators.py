@@ -4,19 +4,18 @@ import math
 from dataclasses import dataclass, field
 
 from splitserve.protocol.scheduler import Health
+from splitserve.timeouts import Timeouts
 
 MIN_HOLD_DOWN_S = 0.5
 MAX_HOLD_DOWN_S = 8.0
 FLAP_WINDOW_S = 2.0
-STALL_TIMEOUT_S = 0.3
-DOWN_TIMEOUT_S = 2.0
 JITTER_HALF_LIFE_S = 5.0
 
 
-def classify_delay(delay_s: float, timeout_s: float) -> Health:
-    if delay_s > DOWN_TIMEOUT_S:
+def classify_delay(delay_s: float, timeout_s: float, timeouts: Timeouts) -> Health:
+    if delay_s > timeouts.worker_down_s:
         return Health.DOWN
-    if delay_s > timeout_s + STALL_TIMEOUT_S:
+    if delay_s > timeout_s + timeouts.worker_stall_s:
         return Health.STALLED
     return Health.SUSPECT if delay_s > timeout_s else Health.HEALTHY
 

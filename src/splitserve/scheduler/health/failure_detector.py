@@ -12,7 +12,6 @@ from splitserve.clock import Clock
 from splitserve.protocol.scheduler import Health
 from splitserve.protocol.worker import Poll, Report
 from splitserve.scheduler.health.estimators import (
-    DOWN_TIMEOUT_S,
     DurationEstimate,
     HealthState,
     LinkHealth,
@@ -21,8 +20,9 @@ from splitserve.scheduler.health.estimators import (
 )
 from splitserve.scheduler.interface import Effect, SendToWorker
 from splitserve.scheduler.steps import ScheduledStep, StepTable
+from splitserve.timeouts import DEFAULT_TIMEOUTS
 
-POLL_INTERVAL_S = 0.1
+POLL_INTERVAL_S = DEFAULT_TIMEOUTS.heartbeat_interval_s
 URGENT_POLL_INTERVAL_S = 0.015
 POLL_RETRY_S = 0.5
 LATE_STEP_FACTOR = 1.25
@@ -33,8 +33,6 @@ MIN_FAILURE_BACKOFF_S = 0.25
 MAX_FAILURE_BACKOFF_S = 32.0
 MIN_MARGIN_S = 0.025
 MAX_MARGIN_S = 1.0
-# Early enough for a standby to take over before the workers count as down and sessions are refused.
-UNREACHABLE_TIMEOUT_S = 0.4
 
 Link = tuple[int, int]  # Sender and receiver.
 
@@ -48,6 +46,7 @@ class FailureDetector:
         self._workers: dict[int, WorkerHealth] = {}  # The connected members.
         self._links: dict[Link, LinkHealth] = {}
         self._clock = clock
+        self._timeouts = clock.timeouts
         self._effects = effects
         self._steps = steps
         self._latency = DurationEstimate()
@@ -80,8 +79,8 @@ class FailureDetector:
     def is_reachable(self, worker_id: int, *, has_inventory: bool) -> bool:
         poll_age_s = self._workers[worker_id].get_poll_age(self._clock.now)
         if has_inventory:
-            return poll_age_s < UNREACHABLE_TIMEOUT_S
-        return poll_age_s <= DOWN_TIMEOUT_S  # An inventory can take long to send.
+            return poll_age_s < self._timeouts.worker_unreachable_s
+        return poll_age_s <= self._timeouts.worker_down_s  # An inventory can take long to send.
 
     def add_worker(self, worker_id: int, shards: frozenset[int]) -> None:
         self._workers[worker_id] = WorkerHealth(shards)
@@ -133,7 +132,8 @@ class FailureDetector:
             step.sent_at < late_before and self._are_healthy(step.worker_ids)
             for step in self._steps.get_steps()
         )
-        self.poll_workers(URGENT_POLL_INTERVAL_S if has_unexplained_delay else POLL_INTERVAL_S)
+        interval_s = self._timeouts.heartbeat_interval_s
+        self.poll_workers(URGENT_POLL_INTERVAL_S if has_unexplained_delay else interval_s)
 
     def update_health_states(self) -> tuple[dict[int, HealthState], dict[Link, HealthState]]:
         """Classify all workers and links, and return those whose health changed."""
@@ -173,13 +173,15 @@ class FailureDetector:
         return min(max(MIN_MARGIN_S, 2 * jitter_s, queueing_s), MAX_MARGIN_S)
 
     def _get_timeout(self, worker: WorkerHealth) -> float:
-        is_sending_inventory = worker.change_count == 0
-        return DOWN_TIMEOUT_S if is_sending_inventory else worker.round_trip.base_s + self._margin_s
+        if worker.change_count == 0:  # It is sending its inventory.
+            return self._timeouts.worker_down_s
+        return worker.round_trip.base_s + self._margin_s
 
     def _classify_worker(self, worker: WorkerHealth) -> tuple[Health, str]:
         if self._clock.now < worker.failed_until:
             return Health.DOWN, "fails to run steps"
-        health = classify_delay(worker.get_poll_age(self._clock.now), self._get_timeout(worker))
+        poll_age_s = worker.get_poll_age(self._clock.now)
+        health = classify_delay(poll_age_s, self._get_timeout(worker), self._timeouts)
         if health == Health.SUSPECT and worker.get_poll_age(self._answered_poll_at) <= 0:
             health = Health.HEALTHY  # No later poll has an answer, so this machine may be late.
         if health < worker.device_evidence:
@@ -208,7 +210,9 @@ class FailureDetector:
         hung_after_s = HUNG_DEVICE_FACTOR * worker.step_time.predict_duration(
             report.running_row_count
         )
-        hang_evidence = classify_delay(report.running_us / 1e6 - hung_after_s, self._margin_s)
+        hang_evidence = classify_delay(
+            report.running_us / 1e6 - hung_after_s, self._margin_s, self._timeouts
+        )
         worker.device_evidence = max(
             hang_evidence, Health.SUSPECT if has_slow_step else Health.HEALTHY
         )
@@ -216,8 +220,8 @@ class FailureDetector:
     def _classify_link(self, link: LinkHealth) -> Health:
         if link.is_confirmed and link.health_state.health == Health.HEALTHY:
             return Health.HEALTHY  # It is no longer probed.
-        timeout_s = 3 * POLL_INTERVAL_S + self._margin_s if link.is_confirmed else 0
-        health = classify_delay(self._clock.now - link.last_seen_at, timeout_s)
+        timeout_s = self._timeouts.link_probe_s + self._margin_s if link.is_confirmed else 0
+        health = classify_delay(self._clock.now - link.last_seen_at, timeout_s, self._timeouts)
         return health if link.is_confirmed else max(health, Health.SUSPECT)
 
     def _locate_steps(

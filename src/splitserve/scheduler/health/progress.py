@@ -7,7 +7,6 @@ single worker or link is down then. See journal/progress-and-failed-steps.md.
 from splitserve.clock import Clock
 from splitserve.protocol.worker import Report
 
-MIN_PROGRESS_TIMEOUT_S = 3.0  # Above the 2 s after which a silent worker is down and is named.
 LATENCY_FACTOR = 4
 DEVICE_TIME_FACTOR = 8  # Per shard. A step may queue behind abandoned steps on each device.
 NO_PROGRESS_OUTAGE = "the workers answer polls but complete no steps; check their links"
@@ -22,7 +21,7 @@ class ProgressMonitor:
 
     def __init__(self, clock: Clock, shard_count: int) -> None:
         self.is_stalled = False  # Only `record_progress` clears it.
-        self.timeout_s = MIN_PROGRESS_TIMEOUT_S
+        self.timeout_s = clock.timeouts.group_progress_s
         self._clock = clock
         self._shard_count = shard_count
         self._updated_at = clock.now
@@ -48,7 +47,7 @@ class ProgressMonitor:
             self._waited_s += self._clock.now - self._updated_at
         self._updated_at = self._clock.now
         self.timeout_s = max(
-            MIN_PROGRESS_TIMEOUT_S,
+            self._clock.timeouts.group_progress_s,
             LATENCY_FACTOR * step_latency_s,
             DEVICE_TIME_FACTOR * self._shard_count * self._max_device_time_s,
         )

@@ -1,0 +1,35 @@
+import math
+
+import pytest
+
+from splitserve.clock import Clock
+from splitserve.settings import Settings
+from splitserve.timeouts import Timeouts
+
+
+@pytest.mark.parametrize(
+    ("settings", "message"),
+    [
+        ({"leader_s": 1.6}, r"leader_s \(1.6\) must be below process_silence_s \(1.5\)"),
+        ({"heartbeat_interval_s": 0.2}, "leader_transfer_s .* below worker_down_s"),
+        ({"log_stall_s": 0.05}, "heartbeat_interval_s .* below log_stall_s"),
+        ({"log_stall_s": 6}, "log_stall_s .* below request_hold_s"),
+        ({"worker_down_s": 4}, "takeover_grace_s .* below request_hold_s"),
+        ({"eviction_s": 0}, "eviction_s is 0, but must be positive"),
+        ({"eviction_s": math.nan}, "eviction_s is nan"),
+    ],
+)
+def test_inconsistent_settings_are_rejected(settings, message):
+    with pytest.raises(ValueError, match=message):
+        Timeouts(**settings)
+
+
+def test_membership_timeouts_follow_the_eviction_timeout():
+    timeouts = Settings(eviction_timeout_s=30).timeouts
+    assert (timeouts.substitution_s, timeouts.last_replica_s) == (2, 120)
+
+
+def test_clock_discounts_its_own_pause():
+    clock = Clock(100, max_advance_s=0.5)
+    assert [clock.advance_to(100.25), clock.advance_to(160)] == [0.25, 0.5]
+    assert clock.now == 0.75
