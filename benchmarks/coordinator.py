@@ -32,7 +32,8 @@ from splitserve.coordinator.server import CoordinatorServer
 from splitserve.gateway.sessions.coordinators import CoordinatorPool, Exchange
 from splitserve.membership.cluster_state import create_cluster_record, encode_cluster_record
 from splitserve.model.loader import load_model
-from splitserve.placement.planner import Placement
+from splitserve.placement.layout import Placement
+from splitserve.placement.resources import ShardSize
 from splitserve.placement.topology import Topology
 from splitserve.protocol.session import (
     GetSession,
@@ -139,7 +140,8 @@ class Conversation(Exchange):
 
 def create_placement(group_count):
     topology = Topology(len(LAYER_RANGES), 2, group_count, CONTEXT_LENGTH)
-    return Placement(topology, LAYER_RANGES, (1,) * len(LAYER_RANGES), BLOCK_COUNT)
+    sizes = (ShardSize(1, 0),) * len(LAYER_RANGES)
+    return Placement(topology, LAYER_RANGES, (1,) * len(sizes), BLOCK_COUNT, shard_sizes=sizes)
 
 
 def name_workers(addresses):

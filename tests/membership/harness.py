@@ -11,8 +11,9 @@ from splitserve.membership.cluster_state import (
     encode_cluster_record,
 )
 from splitserve.membership.membership import Membership
-from splitserve.placement.planner import ShardSize, WorkerMemory, plan_placement
-from splitserve.placement.topology import ReplicaId, Topology
+from splitserve.placement.planner import ShardSize, plan_placement
+from splitserve.placement.resources import WorkerSpec
+from splitserve.placement.topology import Topology
 from splitserve.protocol.scheduler import (
     GroupStatus,
     Health,
@@ -34,7 +35,7 @@ _incarnations = count(1)
 def create_record(shard_count=2, replica_count=2, spare_count=0):
     """Worker `i` has the name `w{i}` and the port `i + 1`. The workers fill the shards in turn."""
     topology = Topology(shard_count, replica_count, 1, context_length=1024)
-    workers = [WorkerMemory(MEMORY_LIMIT, "")] * topology.slot_count
+    workers = [WorkerSpec(MEMORY_LIMIT, "")] * topology.slot_count
     placement = plan_placement(topology, shard_count, lambda _: SHARD_SIZE, workers)
     addresses = {f"w{i}": f"127.0.0.1:{i + 1}" for i in range(topology.slot_count + spare_count)}
     return create_cluster_record("model", placement, addresses)
@@ -79,7 +80,7 @@ class Cluster:
         for _ in range(round(duration_s / TICK_S)):
             self.clock.now += TICK_S
             idle_groups = [] if self.is_generating else list(self._change_counts)
-            self.send_event(events.ReconcileDue(idle_groups, self.is_generating))
+            self.send_event(events.ReconcileDue(idle_groups))
             self._update_connections()
             if self.are_schedulers_reporting:
                 self._send_reports()
@@ -153,7 +154,7 @@ class Cluster:
                 )
 
     def _send_reports(self):
-        statuses = {ReplicaId(i): self._describe_replica(i) for i in self._roles}
+        statuses = {i: self._describe_replica(i) for i in self._roles}
         for index, change_count in list(self._change_counts.items()):
             self.send_event(
                 events.GroupReported(index, GroupStatus(change_count, replicas=statuses))

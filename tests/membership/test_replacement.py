@@ -3,8 +3,8 @@
 import pytest
 
 from splitserve.membership import effects, events
-from splitserve.protocol.scheduler import Health, RemoveReplica, ReplicaStatus
-from tests.membership.harness import EVICTION_TIMEOUT_S, MEMORY_LIMIT, Cluster, Process
+from splitserve.protocol.scheduler import Health, RemoveReplica, ReplicaStatus, UpdateReplica
+from tests.membership.harness import EVICTION_TIMEOUT_S, MEMORY_LIMIT, SHARD_SIZE, Cluster, Process
 
 SUSPECT = ReplicaStatus("suspect", health=Health.SUSPECT, is_serving=True)
 RESTORING = ReplicaStatus("restoring", health=Health.HEALTHY, is_serving=True)
@@ -130,7 +130,6 @@ def test_worker_with_slightly_less_memory_rejoins_under_load():
     cluster = Cluster()
     restart_with_memory(cluster, 0.999)
     assert cluster.get_member_ids() == {0, 1, 2, 3}
-    assert cluster.list_effects(effects.EndTerm) == []
 
 
 def test_spare_replaces_a_worker_with_too_little_memory():
@@ -138,22 +137,19 @@ def test_spare_replaces_a_worker_with_too_little_memory():
     cluster.is_generating = False
     restart_with_memory(cluster, 0.9)
     assert cluster.get_member_ids() == {1, 2, 3, 4}
-    assert cluster.list_effects(effects.EndTerm) == []
 
 
 @pytest.mark.parametrize("share", [0.99, 0.9, 0.401])
-def test_kv_pools_shrink_once_no_session_runs(share):
+def test_worker_with_less_memory_rejoins_under_load_with_a_smaller_pool(share):
     cluster = Cluster()
     restart_with_memory(cluster, share)
-    assert cluster.get_member_ids() == {1, 2, 3}
-    assert cluster.list_effects(effects.EndTerm) == []
-    cluster.is_generating = False
-    cluster.run_for(EVICTION_TIMEOUT_S + 1)
-    assert cluster.list_effects(effects.EndTerm)
-    cluster.start_term()
-    cluster.run_for(1)
-    assert cluster.get_member_ids() == {0, 1, 2, 3}
-    assert cluster.get_stored_record().placement.required_bytes[0] <= share * MEMORY_LIMIT
+    for _ in range(2):
+        assert cluster.get_member_ids() == {0, 1, 2, 3}
+        counts = {role.worker_id: role.block_count for role in cluster.list_commands(UpdateReplica)}
+        assert SHARD_SIZE.get_total_bytes(counts.pop(0)) == share * MEMORY_LIMIT
+        assert set(counts.values()) == {cluster.get_stored_record().placement.block_count}
+        cluster.start_term()
+        cluster.run_for(1)
 
 
 def test_worker_without_memory_for_one_context_stays_refused():
@@ -161,5 +157,4 @@ def test_worker_without_memory_for_one_context_stays_refused():
     cluster.is_generating = False
     restart_with_memory(cluster, 0.4)
     reason = cluster.membership.describe_memory_shortfall(cluster.membership.workers[0])
-    assert reason == "it has 0.4 MB of memory, but shard 0 needs 1.0 MB"
-    assert cluster.list_effects(effects.EndTerm) == []
+    assert reason == "it has 0.4 MB of memory, but its layers need 0.4 MB with one context"

@@ -4,7 +4,8 @@ from splitserve.coordinator.config import parse_worker_addresses
 from splitserve.errors import UserError
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.model.loader import load_model
-from splitserve.placement.planner import WorkerMemory, plan_placement
+from splitserve.placement.planner import plan_placement
+from splitserve.placement.resources import WorkerSpec
 from splitserve.placement.topology import Topology
 
 PROFILE_MEMORY = 16 * 2**30 // 25
@@ -14,7 +15,7 @@ def place_roverlake(memory_limits, replication_factor=1, tensor_split=None):
     topology = Topology(
         len(memory_limits) // replication_factor, replication_factor, 1, 8192, tensor_split
     )
-    workers = [WorkerMemory(limit, f"worker-{i}") for i, limit in enumerate(memory_limits)]
+    workers = [WorkerSpec(limit, f"worker-{i}") for i, limit in enumerate(memory_limits)]
     store = ModelStore(load_model("synthetic:roverlake"))
     return plan_placement(topology, 80, store.measure_shard, workers)
 

@@ -7,8 +7,9 @@ from collections import defaultdict
 import numpy as np
 
 from splitserve.clock import TICK_INTERVAL_S
-from splitserve.placement.planner import Placement
+from splitserve.placement.layout import Assignment, Placement
 from splitserve.placement.replication import Replication
+from splitserve.placement.resources import ShardSize
 from splitserve.placement.topology import ReplicaId, Slot, Topology
 from splitserve.protocol import scheduler as commands
 from splitserve.protocol import worker as messages
@@ -84,6 +85,7 @@ class SchedulerHarness:
         self.declined_ids = []
         self._sent_messages = []
         self._now = 0.0
+        self._shards = defaultdict(tuple)  # By worker id.
         self._assignment_ids = itertools.count(1)
         for replica_index, worker_ids in enumerate(hosts):
             for shard, worker_id in enumerate(worker_ids):
@@ -95,8 +97,9 @@ class SchedulerHarness:
 
     def add_replica(self, replica_id, slot):
         worker_id = replica_id.worker_id
+        self._shards[worker_id] += (replica_id.shard,)
         update = commands.UpdateReplica(
-            replica_id,
+            worker_id,
             f"worker-{worker_id}",
             "unused:1",
             slot,
@@ -105,6 +108,9 @@ class SchedulerHarness:
             messages.Configure(1, EPOCH, worker_id, "graph", [], [], []),
             has_weights=True,
             is_draining=False,
+            assignment=Assignment(self._shards[worker_id], ShardSize(0, 1)),
+            memory_limit=BLOCK_COUNT,
+            block_count=BLOCK_COUNT,
         )
         self.send_command(update)
 

@@ -27,17 +27,19 @@ def create_sequence(tokens, tenant="a", max_tokens=1):
 class Pool:
     def __init__(self, block_count=8, term=1, model="model", min_valid=0):
         self.inventory = KvInventory(block_count, BLOCK_SIZE)
-        self.inventory.reset_replica(ReplicaId(0))
+        self.inventory.set_shards(0, [0])
         self.blocks = BlockManager(self.inventory, GenerationCounter(term, 0, min_valid), model)
 
     def match_tokens(self, tokens, tenant="a"):
         return self.blocks.index.match_prefix(create_sequence(tokens, tenant))
 
     def start_sequence(self, sequence):
-        copy = self.blocks.allocate_sequence(sequence, self.blocks.index.match_prefix(sequence))
+        match = self.blocks.index.match_prefix(sequence)
+        copies = self.blocks.allocate_sequence(sequence, match)
+        self.blocks.release_excess_blocks(match)
         for block in sequence.blocks:
             self.inventory.get_lengths(ReplicaId(0))[block.header.block] = len(block.tokens)
-        return copy
+        return copies
 
     def cache_tokens(self, tokens):
         sequence = create_sequence(tokens)
@@ -50,7 +52,7 @@ def test_partly_matching_block_is_copied_into_a_new_block():
     pool = Pool()
     pool.cache_tokens(range(8))
     sequence = create_sequence([0, 1, 2, 3, 4, 5, 99, 98])
-    copy = pool.start_sequence(sequence)
+    (copy,) = pool.start_sequence(sequence)
     assert copy.token_count == 2
     assert copy.target == sequence.blocks[1].header
     assert copy.source != copy.target.block

@@ -146,7 +146,7 @@ def test_verify_recomputes_a_mismatch_and_fences_the_wrong_worker():
         harness.advance_time()
         assert harness.tokens[assignment_id] == expected
     assert len(harness.take_messages(Scrub)) == 4
-    assert [replica_id.worker_id for replica_id in harness.status.replicas] == [0, 1, 2]
+    assert list(harness.status.replicas) == [0, 1, 2]
 
 
 def test_route_visits_a_worker_twice_and_loses_both_replicas_with_it():

@@ -41,7 +41,7 @@ def test_verification_withholds_wrong_tokens_and_fences_the_worker(seed):
     core = world.leader.core
     world.wait_until(lambda: any(core.sessions.admission.running), "no sequence runs")
     group = next(iter(core.sessions.admission.running.values())).group
-    worker_id = world.rng.choice(list(core.schedulers[group.index].status.replicas)).worker_id
+    worker_id = world.rng.choice(list(core.schedulers[group.index].status.replicas))
     world.workers[worker_id].device.damage_kv()
     world.engine.run_for(3)
     assert core.get_status().counters["disputed_tokens"] > 0

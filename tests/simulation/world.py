@@ -5,6 +5,7 @@ import random
 from splitserve.coordinator.interface import GatewayMessage, SessionsExpired
 from splitserve.membership.cluster_state import create_cluster_record, encode_cluster_record
 from splitserve.placement.planner import Placement
+from splitserve.placement.resources import ShardSize
 from splitserve.placement.topology import Topology
 from splitserve.protocol.session import ChangeWorker
 from splitserve.settings import Settings
@@ -37,6 +38,7 @@ class World:
             required_bytes=(1,) * self.shard_count,
             block_count=scale * rng.choice([24, 48, 96]),  # Few, so that they are soon reused.
             block_size=BLOCK_SIZE,
+            shard_sizes=(ShardSize(1, 0),) * self.shard_count,
         )
         self.settings = Settings(
             scale * rng.randint(1, 4),

@@ -131,10 +131,12 @@ def _list_peers(roles: dict[str, Role]) -> Values:
 
 def _derive_client_values(roles: dict[str, Role]) -> Values:
     workers = roles["worker"].nodes
-    return roles["coordinator"].values | {
+    coordinator = roles["coordinator"].values
+    return coordinator | {
         "url": partial(_join_nodes, roles, "gateway", "{scheme}://{node.address}"),
         "host": partial(_resolve_hosts, roles["log"].nodes),
         "workers": len(workers) or None,
+        "group-size": coordinator.get("workers") or 0,
         "memory": partial(_join_memory_limits, workers),
     }
 

@@ -1,10 +1,12 @@
 """`splitserve coordinator`: schedules sessions on the workers, or stands by to take over."""
 
+import math
 import socket
 import sys
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 
 from splitserve.cli.options import (
     CredentialsOption,
@@ -17,7 +19,13 @@ from splitserve.cli.options import (
 )
 from splitserve.errors import UserError
 from splitserve.placement.replication import Replication
-from splitserve.placement.topology import DEFAULT_CONTEXT_LENGTH, Topology
+from splitserve.placement.topology import (
+    DEFAULT_CONTEXT_LENGTH,
+    BackupLayout,
+    Ring,
+    Topology,
+    count_dedicated_shards,
+)
 from splitserve.settings import Settings
 
 REPLICATION_OPTION = typer.Option(help="How a shard's copies are kept ready to take over.")
@@ -38,6 +46,11 @@ ContextSizeOption = Annotated[
     typer.Option(min=2, help=f"Tokens per session. Default: up to {DEFAULT_CONTEXT_LENGTH}."),
 ]
 MaxRunningOption = Annotated[int, typer.Option(min=1, help="Running sessions per group.")]
+WorkersOption = Annotated[
+    int | None,
+    typer.Option(min=1, help="Workers per group. Default: one for each replica of each shard."),
+]
+BACKUP_LAYOUT_OPTION = typer.Option(help="Where a ring of --workers keeps each one's backups.")
 
 
 def build_topology(
@@ -56,6 +69,16 @@ def build_topology(
     shard_count = shards or max(worker_count // ((replicas + 1) * groups), 1)
     context_length = ctx_size or min(max_context_length, DEFAULT_CONTEXT_LENGTH)
     return Topology(shard_count, replicas + 1, groups, context_length, shares or None)
+
+
+def apply_group_size(
+    topology: Topology, ring: Ring, shards: int | None, layer_count: int
+) -> Topology:
+    """Fit `topology` to groups of `ring.worker_count`, which become rings if they are small."""
+    factor = topology.replication_factor
+    if shard_count := count_dedicated_shards(ring.worker_count, factor, shards, layer_count):
+        return replace(topology, shard_count=shard_count)
+    return replace(topology, shard_count=layer_count, ring=ring)
 
 
 def run_coordinator(
@@ -77,6 +100,12 @@ def run_coordinator(
     shards: ShardsOption = None,
     replicas: ReplicasOption = 1,
     groups: GroupsOption = 1,
+    workers: WorkersOption = None,
+    sessions: Annotated[
+        int | None,
+        typer.Option(min=1, help="Full contexts to size rings for. Default: by --max-running."),
+    ] = None,
+    backup_layout: Annotated[BackupLayout, BACKUP_LAYOUT_OPTION] = BackupLayout.MIXED,
     tensor_split: TensorSplitOption = "",
     ctx_size: ContextSizeOption = None,
     cluster_name: Annotated[str, typer.Option(help="The prefix of the log's keys.")] = "default",
@@ -106,7 +135,21 @@ def run_coordinator(
     addresses = parse_worker_addresses(parse_list(rpc))
     loaded_model, tokenizer = load_model(model), load_tokenizer(model)
     loaded_model.vocabulary = tokenizer.encoded_vocabulary
-    max_context_length = loaded_model.config.context_length
+    model_config = loaded_model.config
+    topology = build_topology(
+        len(addresses),
+        model_config.context_length,
+        shards,
+        replicas,
+        groups,
+        tensor_split,
+        ctx_size,
+    )
+    if workers:
+        ring = Ring(
+            workers, math.ceil(sessions / groups) if sessions else max_running, backup_layout
+        )
+        topology = apply_group_size(topology, ring, shards, model_config.layer_count)
     group_command = [sys.executable, "-P", "-m", "splitserve.cli.group_process"]
     if credentials:
         group_command.append(str(credentials))
@@ -120,9 +163,7 @@ def run_coordinator(
         cluster_name=cluster_name,
         retention_s=retention,
         worker_timeout_s=worker_timeout,
-        topology=build_topology(
-            len(addresses), max_context_length, shards, replicas, groups, tensor_split, ctx_size
-        ),
+        topology=topology,
         settings=Settings(
             pipeline_depth,
             eviction_timeout,

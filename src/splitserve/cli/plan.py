@@ -1,11 +1,14 @@
 """`splitserve plan`: the coordinator's placement, without workers or weights."""
 
+import contextlib
+import math
 import re
 from typing import Annotated
 
 import typer
 
 from splitserve.cli.coordinator import (
+    BACKUP_LAYOUT_OPTION,
     REPLICATION_OPTION,
     ContextSizeOption,
     GroupsOption,
@@ -13,11 +16,13 @@ from splitserve.cli.coordinator import (
     ReplicasOption,
     ShardsOption,
     TensorSplitOption,
+    apply_group_size,
     build_topology,
 )
 from splitserve.cli.options import parse_list, parse_size
 from splitserve.errors import UserError
 from splitserve.placement.replication import Replication
+from splitserve.placement.topology import BackupLayout, Ring
 from splitserve.settings import Settings
 
 ACTIVATION_ELEMENT_BYTES = 4
@@ -36,6 +41,11 @@ def show_plan(
     shards: ShardsOption = None,
     replicas: ReplicasOption = 1,
     groups: GroupsOption = 1,
+    group_size: Annotated[
+        int | None,
+        typer.Option(min=0, help="The coordinator's --workers, or 0 for none. Default: no spares."),
+    ] = None,
+    backup_layout: Annotated[BackupLayout, BACKUP_LAYOUT_OPTION] = BackupLayout.MIXED,
     tensor_split: TensorSplitOption = "",
     ctx_size: ContextSizeOption = None,
     max_running: MaxRunningOption = Settings.max_running,
@@ -47,6 +57,12 @@ def show_plan(
         str | None, typer.Option(metavar="SIZE", help="Scale the weights to this total.")
     ] = None,
     link_speed: Annotated[str, typer.Option(help="A worker's link, each way.")] = "1Gbit/s",
+    disk_speed: Annotated[
+        str, typer.Option(metavar="SIZE", help="What a worker's disk reads per second.")
+    ] = "2GB",
+    speed: Annotated[
+        str, typer.Option(metavar="N,...", help="The workers' relative compute speeds.")
+    ] = "1",
     sessions: Annotated[
         int | None, typer.Option(min=1, help="Concurrent sessions. Default: as many as fit.")
     ] = None,
@@ -58,15 +74,14 @@ def show_plan(
     from splitserve.membership.provisioning.model_store import ModelStore
     from splitserve.model.outline import load_outline
     from splitserve.placement.capacity import Capacity
-    from splitserve.placement.planner import ShardSize, WorkerMemory, plan_placement
+    from splitserve.placement.planner import plan_layouts, plan_placement
+    from splitserve.placement.resources import ShardSize, WorkerSpec
     from splitserve.tensor.layout import WeightType
 
     link_bytes_per_second = parse_link_speed(link_speed) / 8
-    limits = [parse_size(item) for item in parse_list(memory)]
-    if len(limits) == 1:
-        limits *= workers
-    if len(limits) != workers:
-        raise UserError(f"--memory has {len(limits)} sizes; expected 1 or --workers ({workers})")
+    disk_bytes_per_second = max(parse_size(disk_speed.removesuffix("/s")), 1)
+    limits = [parse_size(item) for item in _expand_list("--memory", "sizes", memory, workers)]
+    speeds = [_parse_speed(item) for item in _expand_list("--speed", "values", speed, workers)]
     matrix_type = WeightType.__members__.get((quantization or "").upper())
     if quantization and matrix_type is None:
         raise UserError(
@@ -75,10 +90,6 @@ def show_plan(
         )
     store = ModelStore(load_outline(model, matrix_type))
     config = store.model.config
-    topology = build_topology(
-        workers, config.context_length, shards, replicas, groups, tensor_split, ctx_size
-    )
-    validate_topology(topology, replication, config, workers, "--workers gives")
     stored_bytes = store.measure_shard(range(config.layer_count)).weight_bytes
     total_bytes = parse_size(weight_size) if weight_size else stored_bytes
 
@@ -86,19 +97,55 @@ def show_plan(
         size = store.measure_shard(layers)
         return size._replace(weight_bytes=size.weight_bytes * total_bytes // stored_bytes)
 
-    memories = [WorkerMemory(limit, f"worker {index}") for index, limit in enumerate(limits)]
-    placement = plan_placement(topology, config.layer_count, measure_shard, memories)
-    capacity = Capacity(
-        placement=placement,
-        replication=replication,
-        max_running=max_running,
-        target_session_count=sessions,
-        tokens_per_second=token_rate,
-        activation_bytes=config.hidden_size * ACTIVATION_ELEMENT_BYTES,
-        link_bytes_per_second=link_bytes_per_second,
-    )
-    sizes = [measure_shard(range(*layers)) for layers in placement.layer_ranges]
-    print_plan(store.model.name, capacity, sizes, workers - topology.slot_count)
+    def estimate_capacity(specs: list[WorkerSpec], ring_size: int) -> Capacity:
+        topology = build_topology(
+            len(specs), config.context_length, shards, replicas, groups, tensor_split, ctx_size
+        )
+        if ring_size:
+            session_count = math.ceil(sessions / groups) if sessions else max_running
+            ring = Ring(ring_size, session_count, backup_layout)
+            topology = apply_group_size(topology, ring, shards, config.layer_count)
+        validate_topology(topology, replication, config, len(specs), "--workers gives")
+        members = specs[: topology.slot_count]
+        placement = plan_placement(topology, config.layer_count, measure_shard, members)
+        return Capacity(
+            placement=placement,
+            workers=members,
+            layouts=plan_layouts(placement, members),
+            measure_shard=measure_shard,
+            replication=replication,
+            max_running=max_running,
+            target_session_count=sessions,
+            tokens_per_second=token_rate,
+            activation_bytes=config.hidden_size * ACTIVATION_ELEMENT_BYTES,
+            link_bytes_per_second=link_bytes_per_second,
+            disk_bytes_per_second=disk_bytes_per_second,
+        )
+
+    specs = [WorkerSpec(limits[i], f"worker {i}", speed=speeds[i]) for i in range(workers)]
+    if group_size is None:
+        is_dedicated = shards or tensor_split or replication != Replication.STREAM
+        group_size = 0 if is_dedicated else workers // groups
+    capacity = estimate_capacity(specs, group_size)
+    topology, larger = capacity.placement.topology, None
+    if topology.ring and topology.group_size < config.layer_count:
+        with contextlib.suppress(UserError):  # It may become pairs, for which memory is too small.
+            larger = estimate_capacity(specs + [max(specs)] * groups, topology.group_size + 1)
+    print_plan(store.model.name, capacity, larger, workers - topology.slot_count)
+
+
+def _expand_list(flag: str, unit: str, text: str, worker_count: int) -> list[str]:
+    items = parse_list(text)
+    if len(items) not in (1, worker_count):
+        raise UserError(f"{flag} has {len(items)} {unit}; expected 1 or --workers ({worker_count})")
+    return items * (worker_count // len(items))
+
+
+def _parse_speed(text: str) -> float:
+    with contextlib.suppress(ValueError):
+        if 0 < float(text) < math.inf:
+            return float(text)
+    raise UserError(f"--speed {text!r} must be a positive number")
 
 
 def parse_link_speed(text: str) -> float:

@@ -9,32 +9,64 @@ from rich.filesize import decimal as format_size
 from rich.table import Table
 
 from splitserve.placement.capacity import Capacity
-from splitserve.placement.planner import MAX_BLOCK_COUNT, PLANNED_MEMORY_SHARE, Placement, ShardSize
+from splitserve.placement.layout import format_ranges
+from splitserve.placement.resources import MAX_BLOCK_COUNT
+from splitserve.placement.ring import MAX_STALL_S, list_loaded_shards
+from splitserve.placement.topology import Topology
+
+SECONDS_PER_DAY = 86_400
 
 
 def print_plan(
-    model_name: str, capacity: Capacity, sizes: list[ShardSize], spare_count: int
+    model_name: str, capacity: Capacity, larger: Capacity | None, spare_count: int
 ) -> None:
+    """Print the plan of `capacity`. `larger` has one more worker in each group."""
     placement = capacity.placement
     layer_count = placement.layer_ranges[-1][1]
-    token_bytes = sum(size.block_bytes for size in sizes) // placement.block_size // layer_count
+    block_bytes = sum(size.block_bytes for size in placement.shard_sizes)
+    token_bytes = block_bytes // placement.block_size // layer_count
     summary = Table.grid(padding=(0, 2))
     summary.add_row("Model", f"{model_name}, with {token_bytes:,} B of KV per token and layer")
-    for row in (*_describe_sessions(capacity, sizes), *_describe_links(capacity, sizes)):
-        summary.add_row(*row)
-    summary.add_row("Survives", _describe_tolerance(placement.topology.replication_factor))
+    for describe_rows in (_describe_sessions, _describe_links, _describe_disks):
+        for row in describe_rows(capacity):
+            summary.add_row(*row)
+    summary.add_row("Survives", _describe_tolerance(placement.topology))
+    if larger:
+        summary.add_row("One more", _describe_larger_group(larger))
     summary.add_row("Spares", str(spare_count))
     console = Console(markup=False, highlight=False, emoji=False)
-    console.print(_build_shard_table(placement, sizes), summary)
+    table = _build_ring_table(capacity) if capacity.layouts else _build_shard_table(capacity)
+    console.print(table, summary)
 
 
-def _build_shard_table(placement: Placement, sizes: list[ShardSize]) -> Table:
-    topology = placement.topology
+def _build_ring_table(capacity: Capacity) -> Table:
+    placement = capacity.placement
+    columns = ("Worker", "Layers", "Weights", "KV pool", "Backups in memory", "On disk")
+    table = Table(*columns, box=box.SIMPLE_HEAD)
+    for index, assignment in enumerate(capacity.assignments):
+        size, limit = (
+            placement.measure_memory(assignment.served),
+            capacity.workers[index].memory_limit,
+        )
+        loaded = list_loaded_shards(placement, assignment.shards, limit)
+        table.add_row(
+            str(index),
+            format_ranges(assignment.served),
+            format_size(size.weight_bytes),
+            format_size(size.block_bytes * placement.block_count),
+            format_ranges(set(assignment.backups).intersection(loaded)),
+            format_ranges(set(assignment.backups).difference(loaded)),
+        )
+    return table
+
+
+def _build_shard_table(capacity: Capacity) -> Table:
+    placement, topology = capacity.placement, capacity.placement.topology
     table = Table("Shard", "Layers", "Weights", "KV pool", "Workers", box=box.SIMPLE_HEAD)
-    for shard, ((start, end), size) in enumerate(zip(placement.layer_ranges, sizes, strict=True)):
+    for shard, size in enumerate(placement.shard_sizes):
         table.add_row(
             str(shard),
-            f"{start}-{end - 1}",
+            format_ranges(placement.list_layers([shard])),
             format_size(size.weight_bytes),
             format_size(size.block_bytes * placement.block_count),
             ", ".join(map(str, range(shard, topology.slot_count, topology.shard_count))),
@@ -42,34 +74,36 @@ def _build_shard_table(placement: Placement, sizes: list[ShardSize]) -> Table:
     return table
 
 
-def _describe_sessions(capacity: Capacity, sizes: list[ShardSize]) -> Iterator[tuple[str, str]]:
+def _describe_sessions(capacity: Capacity) -> Iterator[tuple[str, str]]:
     topology = capacity.placement.topology
     fitting_count, target_count = capacity.fitting_sessions_per_group, capacity.target_session_count
     text = (
         f"{fitting_count * topology.group_count:,} fit, "
         f"with unshared contexts of {topology.context_length:,} tokens"
     )
+    if topology.ring:
+        text += ", also after a failure"
     if capacity.target_sessions_per_group > capacity.max_running:
         text += f"; --max-running allows {capacity.max_running} per group at a time"
     yield "Sessions", text
     if target_count and capacity.target_sessions_per_group > fitting_count:
-        block_count = capacity.target_sessions_per_group * capacity.blocks_per_session
-        size = max(sizes, key=lambda size: size.get_total_bytes(block_count))
-        missing_bytes = (block_count - capacity.placement.block_count) * size.block_bytes
+        block_count = capacity.target_sessions_per_group * capacity.placement.blocks_per_session
+        missing_count = target_count - fitting_count * topology.group_count
         group_count = math.ceil(target_count / capacity.running_sessions_per_group)
-        worker_count = group_count * topology.shard_count * topology.replication_factor
         text = (
-            f"{format_size(missing_bytes)} per worker for {target_count:,} sessions. Use "
-            f"--groups {group_count} ({worker_count} workers)"
+            f"{missing_count:,} of {target_count:,} sessions do not fit. Use "
+            f"--groups {group_count} ({group_count * topology.group_size} workers)"
         )
         if block_count <= MAX_BLOCK_COUNT:
-            memory_limit = size.get_total_bytes(block_count) / PLANNED_MEMORY_SHARE
-            text += f", --memory {math.ceil(memory_limit / 1e9)}GB"
+            memory_limit = capacity.find_required_memory(block_count)
+            unit, suffix = (1e9, "GB") if memory_limit > 1e10 else (1e6, "MB")
+            text += f", --memory {math.ceil(memory_limit / unit)}{suffix} on every worker"
         yield "KV shortfall", f"{text} or a lower --ctx-size"
 
 
-def _describe_links(capacity: Capacity, sizes: list[ShardSize]) -> Iterator[tuple[str, str]]:
-    load = max(map(capacity.estimate_link_load, sizes))
+def _describe_links(capacity: Capacity) -> Iterator[tuple[str, str]]:
+    assignments = set(capacity.assignments)
+    load = max(map(capacity.estimate_link_load, assignments))
     text = (
         f"{load * 8 / 1e6:,.1f} Mbit/s ({load / capacity.link_bytes_per_second:.0%}) on the "
         f"busiest worker, with {capacity.running_sessions_per_group} sessions per group at "
@@ -77,7 +111,7 @@ def _describe_links(capacity: Capacity, sizes: list[ShardSize]) -> Iterator[tupl
     )
     yield "Link load", text
     empty_s, cached_s = (
-        max(capacity.estimate_restoration_s(size, has_weights=has_weights) for size in sizes)
+        max(capacity.estimate_restoration_s(item, has_weights=has_weights) for item in assignments)
         for has_weights in (False, True)
     )
     if math.isinf(empty_s):
@@ -89,10 +123,38 @@ def _describe_links(capacity: Capacity, sizes: list[ShardSize]) -> Iterator[tupl
     yield "Restoration", text
 
 
-def _describe_tolerance(replication_factor: int) -> str:
+def _describe_disks(capacity: Capacity) -> Iterator[tuple[str, str]]:
+    if (
+        capacity.placement.topology.replication_factor > 1
+        and capacity.replication.policy.repairs_kv
+    ):
+        stall_s = capacity.estimate_stall_s()
+        text = f"about {stall_s:.1f} s after a worker fails"
+        if any(assignment.promoted for assignment in capacity.assignments):
+            text += f", with disks that read {format_size(int(capacity.disk_bytes_per_second))}/s"
+        if stall_s > MAX_STALL_S:
+            text += f". That exceeds {MAX_STALL_S:.0f} s: add a worker or use faster disks"
+        yield "Stall", text
+    daily_bytes = round(capacity.estimate_disk_write_rate() * SECONDS_PER_DAY)
+    yield "Disk writes", f"{format_size(daily_bytes)} per day on the busiest worker, at that load"
+
+
+def _describe_larger_group(larger: Capacity) -> str:
+    topology = larger.placement.topology
+    session_count = larger.fitting_sessions_per_group * topology.group_count
+    return (
+        f"{topology.group_size} workers per group would hold {session_count:,} sessions, "
+        f"and stall for about {larger.estimate_stall_s():.1f} s"
+    )
+
+
+def _describe_tolerance(topology: Topology) -> str:
+    replication_factor = topology.replication_factor
     pause = "sessions pause until the worker or a spare is ready, and no token is lost"
     if replication_factor == 1:
         return f"no worker failure without interruption: {pause}"
+    if topology.ring:
+        return f"the loss of any one worker of each group. Beyond that, {pause}"
     return (
         f"the loss of {replication_factor - 1} of each shard's {replication_factor} copies. "
         f"Beyond that, {pause}"

@@ -15,7 +15,11 @@ from splitserve.membership.cluster_state import (
 )
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.membership.provisioning.remote_device import RemoteDevice
-from splitserve.placement.planner import Placement, WorkerMemory, plan_placement
+from splitserve.placement.failure_domains import order_workers
+from splitserve.placement.layout import Assignment, Placement
+from splitserve.placement.planner import plan_layouts, plan_placement
+from splitserve.placement.resources import WorkerSpec
+from splitserve.placement.topology import Topology
 from splitserve.protocol.worker import Hello, WorkerInfo
 from splitserve.rpc.connection import RemoteError, RepliesOnly
 from splitserve.rpc.endpoint import Endpoint, describe_os_error
@@ -36,22 +40,31 @@ async def prepare_cluster_record(
     """Meanwhile, `problems` says why each worker that placement waits for is unusable."""
     model, topology = store.model, config.topology
 
-    async def place_model(addresses: dict[str, str], group_count: int) -> Placement:
+    async def place_model(
+        addresses: dict[str, str], group_count: int
+    ) -> tuple[Placement, dict[str, str], list[list[Assignment]]]:
+        """Return the placement, `addresses` in slot order, and the layouts of any rings."""
         planned = replace(topology, group_count=group_count)
         members = dict(islice(addresses.items(), planned.slot_count))
         timeout_s = config.worker_timeout_s
         workers = await _query_workers(members, timeout_s, store, endpoint, hello, problems)
-        placement = plan_placement(planned, model.config.layer_count, store.measure_shard, workers)
+        workers = order_workers(planned, workers)
+        # In threads, because sizing a ring takes longer than the election timeout.
+        placement = await asyncio.to_thread(
+            plan_placement, planned, model.config.layer_count, store.measure_shard, workers
+        )
+        layouts = await asyncio.to_thread(plan_layouts, placement, workers)
         logger.info(
-            "placed layers %s, with KV for %d tokens per group",
-            ", ".join(f"{start}-{end - 1}" for start, end in placement.layer_ranges),
+            "placed the layers on %d workers, with KV for %d tokens per group",
+            len(workers),
             placement.block_count * placement.block_size,
         )
-        return replace(placement, topology=topology)
+        ordered = {worker.name: addresses[worker.name] for worker in workers} | addresses
+        return replace(placement, topology=topology), ordered, layouts
 
     if not stored_state:
-        placement = await place_model(config.worker_addresses, topology.group_count)
-        return create_cluster_record(model.fingerprint, placement, config.worker_addresses)
+        plan = await place_model(config.worker_addresses, topology.group_count)
+        return create_cluster_record(model.fingerprint, *plan)
     record = decode_cluster_record(stored_state)
     if record.model_fingerprint != model.fingerprint:
         raise UserError(
@@ -61,11 +74,23 @@ async def prepare_cluster_record(
     record.merge_addresses(config.worker_addresses)
     if record.placement.topology == topology:
         record.measure_shards(store.measure_shard)
+    elif _is_ring_resized(record, topology):
+        record.placement = replace(record.placement, topology=topology)
+        record.ring_size = topology.group_size
     else:
         addresses = record.rank_workers(list(config.worker_addresses))
         groups = record.choose_groups(topology)
-        record.assign_slots(await place_model(addresses, len(groups)), groups, addresses)
+        placement, addresses, layouts = await place_model(addresses, len(groups))
+        record.assign_slots(placement, groups, addresses, layouts)
     return record
+
+
+def _is_ring_resized(record: ClusterRecord, topology: Topology) -> bool:
+    """Return whether only `--workers` has changed, to a size that the rings have or can grow to."""
+    stored = record.placement.topology
+    if stored.ring is None or topology.group_size < max(map(len, record.layouts.values())):
+        return False
+    return replace(stored, ring=replace(stored.ring, worker_count=topology.group_size)) == topology
 
 
 async def _query_workers(
@@ -75,7 +100,7 @@ async def _query_workers(
     endpoint: Endpoint,
     hello: Hello,
     problems: dict[str, str],
-) -> list[WorkerMemory]:
+) -> list[WorkerSpec]:
     names = list(addresses)
     problems.update(dict.fromkeys(names, "it does not answer"))
     infos: dict[str, WorkerInfo] = {}
@@ -109,4 +134,4 @@ async def _query_workers(
     for name in names:
         if (other := names_by_incarnation.setdefault(infos[name].incarnation, name)) != name:
             raise UserError(f"{other} and {name} in --rpc are the same worker process")
-    return [WorkerMemory(infos[name].memory_limit, name) for name in names]
+    return [WorkerSpec(infos[name].memory_limit, name) for name in names]

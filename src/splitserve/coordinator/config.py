@@ -42,6 +42,8 @@ def validate_topology(
     worker_count: int,
     count_source: str,
 ) -> None:
+    if topology.ring:
+        _validate_ring(topology, replication, worker_count, count_source)
     if worker_count < topology.slot_count:
         raise UserError(
             f"{count_source} {worker_count} workers, but --shards "
@@ -62,6 +64,21 @@ def validate_topology(
     split = topology.tensor_split
     if split and (len(split) != topology.shard_count or not all(x > 0 for x in split)):
         raise UserError(f"--tensor-split must be {topology.shard_count} positive numbers")
+
+
+def _validate_ring(
+    topology: Topology, replication: Replication, worker_count: int, count_source: str
+) -> None:
+    if worker_count < topology.slot_count:
+        raise UserError(
+            f"{count_source} {worker_count} workers, but --workers {topology.group_size} and "
+            f"--groups {topology.group_count} need {topology.slot_count}"
+        )
+    if topology.tensor_split or replication != Replication.STREAM:
+        flag = "--tensor-split" if topology.tensor_split else f"--replication {replication}"
+        raise UserError(
+            f"{flag} needs a worker for each replica; pass --shards {topology.group_size // 2}"
+        )
 
 
 def parse_worker_addresses(items: list[str]) -> dict[str, str]:

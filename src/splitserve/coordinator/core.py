@@ -18,7 +18,6 @@ from splitserve.membership.cluster_state import ClusterRecord
 from splitserve.membership.effects import (
     AddGroup,
     CommitEpoch,
-    EndTerm,
     RemoveGroup,
     SendToScheduler,
 )
@@ -198,8 +197,7 @@ class CoordinatorCore:
     def _reconcile_membership(self) -> None:
         groups = self.sessions.groups.values()
         idle_groups = [group.index for group in groups if group.capacity.is_idle]
-        is_generating = any(group.is_serving and group.capacity.session_count for group in groups)
-        self._notify_membership(ReconcileDue(idle_groups, is_generating))
+        self._notify_membership(ReconcileDue(idle_groups))
 
     def _handle_epoch_commit(self, epoch: int) -> None:
         self._notify_membership(EpochCommitted(epoch))
@@ -222,7 +220,5 @@ class CoordinatorCore:
                     self._start_scheduler(index, epoch)
                 case RemoveGroup(index):
                     self._stop_scheduler(index)
-                case EndTerm(reason):
-                    raise GroupFailedError(reason)
                 case _:
                     self._effects.append(effect)

@@ -1,18 +1,21 @@
 """The membership and placement that the token log keeps for the next coordinator."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Literal
 
 import msgspec
 
 from splitserve.errors import check_format_version
-from splitserve.placement.planner import Placement, ShardSize, list_slots
+from splitserve.placement.layout import Assignment, Placement
+from splitserve.placement.planner import list_slots
+from splitserve.placement.resources import ShardSize
 from splitserve.placement.topology import GroupMode, Slot, Topology
 from splitserve.protocol.scheduler import WorkerDefect
 
 FORMAT_VERSION = 2
 
 WorkerMode = Literal["active", "draining", "removing", "removed"]
+RingLayout = dict[int, Assignment]  # By the position in `Slot.shard`.
 
 
 class WorkerRecord(msgspec.Struct):
@@ -25,6 +28,7 @@ class WorkerRecord(msgspec.Struct):
     join_epoch: int = 0  # At which it last became a member. 0 until a term uses a new placement.
     configured_addresses: list[str] = []  # All that `--rpc` has given for it, the latest last.
     fallback_address: str | None = None  # Tried while `address` does not answer.
+    failure_domain: str = ""  # As it last reported.
 
     def merge_address(self, address: str) -> None:
         """Apply the address in a coordinator's `--rpc`, if the operator has changed it there.
@@ -52,12 +56,36 @@ class ClusterRecord(msgspec.Struct):
     group_modes: list[GroupMode] = []  # The topology has only the initial number of groups.
     min_generations: dict[int, int] = {}  # By group: KV of an older generation is invalid.
     defects: dict[int, str] = {}  # By incarnation: why that process is never admitted again.
+    layouts: dict[int, RingLayout] = {}  # By group, if the groups are rings.
+    ring_size: int = 0  # The workers that each ring should have.
 
     def list_groups(self) -> list[int]:
         return [index for index, mode in enumerate(self.group_modes) if mode != "removed"]
 
     def list_slots(self) -> list[Slot]:
-        return list_slots(self.placement.topology, self.list_groups())
+        groups = self.list_groups()
+        if self.placement.topology.ring is None:
+            return list_slots(self.placement.topology, groups)
+        return [Slot(group, index, 0) for group in groups for index in sorted(self.layouts[group])]
+
+    def get_assignment(self, slot: Slot) -> Assignment:
+        if self.placement.topology.ring is None:
+            return Assignment((slot.shard,), self.placement.shard_sizes[slot.shard])
+        return self.layouts[slot.group][slot.shard]
+
+    def count_pool_blocks(self, slot: Slot, memory_limit: int) -> int:
+        """Return how many of the group's KV blocks fit in a worker with `memory_limit`."""
+        required, block_count = self.get_assignment(slot).required, self.placement.block_count
+        if memory_limit >= required.get_total_bytes(block_count):
+            return block_count
+        return required.count_fitting_blocks(memory_limit)
+
+    def include_added_workers(self) -> None:
+        """Let a single ring grow by the workers added at run time. Several share them as spares."""
+        if self.placement.topology.ring and len(self.list_groups()) == 1:
+            active = [worker for worker in self.workers if worker.mode != "removed"]
+            worker_count = sum(bool(w.slot or not w.configured_addresses) for w in active)
+            self.ring_size = max(self.ring_size, worker_count)
 
     def list_addresses(self) -> list[str]:
         return [worker.address for worker in self.workers if worker.mode != "removed"]
@@ -75,6 +103,8 @@ class ClusterRecord(msgspec.Struct):
     def set_group_mode(self, index: int, mode: GroupMode) -> None:
         """Change the mode of a group, or add the group with the next free `index`."""
         self.group_modes[index : index + 1] = [mode]
+        if self.layouts and index not in self.layouts:
+            self.layouts[index] = self.layouts[min(self.layouts)]
 
     def add_defect(self, group: int, report: WorkerDefect) -> None:
         self.defects[report.incarnation] = report.defect
@@ -118,9 +148,17 @@ class ClusterRecord(msgspec.Struct):
             return groups
         return list(range(topology.group_count))
 
-    def assign_slots(self, placement: Placement, groups: list[int], names: Iterable[str]) -> None:
+    def assign_slots(
+        self,
+        placement: Placement,
+        groups: list[int],
+        names: Iterable[str],
+        layouts: Sequence[Sequence[Assignment]] = (),
+    ) -> None:
         """Replace the placement, and fill the slots of `groups` in the order of `names`."""
         self.placement = placement
+        self.layouts = {groups[index]: dict(enumerate(item)) for index, item in enumerate(layouts)}
+        self.ring_size = len(layouts[0]) if layouts else 0
         self.group_modes = [
             "active" if index in groups else "removed" for index in range(max(groups) + 1)
         ]
@@ -134,11 +172,14 @@ class ClusterRecord(msgspec.Struct):
 
 
 def create_cluster_record(
-    model_fingerprint: str, placement: Placement, addresses: Mapping[str, str]
+    model_fingerprint: str,
+    placement: Placement,
+    addresses: Mapping[str, str],
+    layouts: Sequence[Sequence[Assignment]] = (),
 ) -> ClusterRecord:
     record = ClusterRecord(model_fingerprint, placement, workers=[])
     record.merge_addresses(addresses)
-    record.assign_slots(placement, list(range(placement.topology.group_count)), addresses)
+    record.assign_slots(placement, list(range(placement.topology.group_count)), addresses, layouts)
     return record
 
 

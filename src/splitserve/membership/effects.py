@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from splitserve.placement.layout import Assignment
 from splitserve.placement.topology import Slot
 from splitserve.protocol.scheduler import GroupCommand
 
@@ -33,7 +34,7 @@ class ReleaseWorker:
 
 @dataclass(slots=True)
 class ProvisionWorker:
-    """Load the shard of `slot`, raising `KvPoolReady` and then `WeightsReady`.
+    """Load the shards of `slot`, raising `KvPoolReady` and then `WeightsReady`.
 
     Without a slot, stage every shard on the worker's disk. A disconnection or another command for
     the worker cancels it.
@@ -42,6 +43,8 @@ class ProvisionWorker:
     worker_id: int
     slot: Slot | None
     sources: list[tuple[str, ...]]  # By shard: the peers to download from.
+    assignment: Assignment | None = None  # That of `slot`.
+    block_count: int = 0  # Of its KV pool. Below the placement's if it lacks the memory.
 
 
 @dataclass(slots=True)
@@ -83,12 +86,5 @@ class CommitEpoch:
     cluster_state: bytes
 
 
-@dataclass(slots=True)
-class EndTerm:
-    """Resign, because only a new term can apply the committed record."""
-
-    reason: str
-
-
 WorkerEffect = SetEpoch | ConnectWorker | ReleaseWorker | ProvisionWorker | FreeWorkerMemory
-Effect = WorkerEffect | AddGroup | RemoveGroup | SendToScheduler | CommitEpoch | EndTerm
+Effect = WorkerEffect | AddGroup | RemoveGroup | SendToScheduler | CommitEpoch

@@ -13,6 +13,8 @@ class WorkerConnected:
     worker_id: int
     incarnation: int
     memory_limit: int
+    failure_domain: str = ""
+    speed: float = 1.0
 
 
 @dataclass(slots=True)
@@ -60,7 +62,6 @@ class ReconcileDue:
     """Raised periodically, with what the membership needs to know about sessions."""
 
     idle_groups: Collection[int]  # Without any assigned session or reservation.
-    is_generating: bool  # Whether any serving group has a session.
 
 
 WorkerEvent = WorkerConnected | WorkerDisconnected | KvPoolReady | WeightsProgress | WeightsReady

@@ -2,6 +2,7 @@
 
 from splitserve.membership.effects import Effect, SendToScheduler
 from splitserve.membership.replica import Replica
+from splitserve.placement.layout import Assignment
 from splitserve.placement.topology import Slot
 from splitserve.protocol.scheduler import (
     GroupStatus,
@@ -37,6 +38,18 @@ class Group:
         """An older status may count on a replica that has been removed since."""
         return self.applied_change_count == self.sent_change_count
 
+    @property
+    def is_settled(self) -> bool:
+        """Whether all members are active and in sync, and no shard is moving between them."""
+        is_stable = self.is_status_current and not self._status.is_moving
+        members = self.replicas.values()
+        return is_stable and all(r.worker.is_active and self.is_in_sync(r) for r in members)
+
+    @property
+    def route(self) -> tuple[int, ...]:
+        """The id of the worker that runs each shard of a ring. Empty if there is none."""
+        return self._status.route
+
     def record_status(self, status: GroupStatus) -> None:
         self._status = status
 
@@ -44,32 +57,53 @@ class Group:
         worker_id = replica.worker.worker_id
         if self.applied_change_count < self._removal_counts.get(worker_id, 0):
             return ReplicaStatus()
-        return self._status.replicas.get(replica.replica_id) or ReplicaStatus()
+        return self._status.replicas.get(worker_id) or ReplicaStatus()
 
     # Redundancy
 
     def list_shard_replicas(self, shard: int) -> list[Replica]:
-        return [replica for replica in self.replicas.values() if replica.slot.shard == shard]
+        return [replica for replica in self.replicas.values() if shard in replica.assignment.shards]
 
     def list_slot_replicas(self, slot: Slot) -> list[Replica]:
         """A slot has several replicas while one drains, or is down and has a substitute."""
         return [replica for replica in self.replicas.values() if replica.slot == slot]
 
     def is_redundant(self, replica: Replica) -> bool:
-        """Return whether the shard serves without this replica, which is down, and has its KV."""
-        statuses = map(self.get_status, self.list_shard_replicas(replica.slot.shard))
-        is_serving = any(status.is_serving for status in statuses)
+        """Return whether its shards serve without this member, which is down, and have its KV."""
+        is_serving = all(
+            any(self.get_status(other).is_serving for other in self.list_shard_replicas(shard))
+            for shard in replica.assignment.shards
+        )
         return is_serving and not self.get_status(replica).has_exclusive_kv
+
+    def is_covered(self, replica: Replica) -> bool:
+        """Return whether each of its shards has a member that is in sync."""
+        holders = map(self.list_shard_replicas, replica.assignment.shards)
+        return all(any(map(self.is_in_sync, replicas)) for replicas in holders)
+
+    def list_partners(self, slot: Slot, assignment: Assignment) -> list[Replica]:
+        """Return the members in other slots that back up, or are backed up by, this one."""
+        return [
+            other
+            for other in self.replicas.values()
+            if other.slot != slot
+            and (
+                set(assignment.served).intersection(other.assignment.shards)
+                or set(assignment.shards).intersection(other.assignment.served)
+            )
+        ]
 
     def is_in_sync(self, replica: Replica) -> bool:
         """Return whether it could take over its shard's sessions at once."""
         return self.get_status(replica).is_in_sync
 
     def can_drain(self, replica: Replica) -> bool:
-        """Return whether it is unused, and its shard's remaining replicas are all in sync."""
-        remaining = [r for r in self.list_shard_replicas(replica.slot.shard) if r.worker.is_active]
-        is_covered = bool(remaining) and all(map(self.is_in_sync, remaining))
-        return is_covered and not self.get_status(replica).is_used
+        """Return whether it is unused, and its shards' remaining replicas are all in sync."""
+        for shard in replica.assignment.shards:
+            remaining = [r for r in self.list_shard_replicas(shard) if r.worker.is_active]
+            if not remaining or not all(map(self.is_in_sync, remaining)):
+                return False
+        return not self.get_status(replica).is_used
 
     def find_surplus_replica(self, replicas: list[Replica]) -> Replica | None:
         """Return which of one slot's `replicas` can leave, now that another is in sync."""
@@ -100,20 +134,21 @@ class Group:
 
     def configure_replicas(self, version: int, epoch: int) -> None:
         """Tell each replica that has its KV pool about the members admitted by `epoch`."""
-        shards: dict[int, int] = {}
+        shards: dict[int, set[int]] = {}
         members = []
         for worker_id, replica in sorted(self.replicas.items()):
             record = replica.worker.record
             if record.incarnation and record.join_epoch <= epoch:
-                shards[worker_id] = replica.slot.shard
+                shards[worker_id] = set(replica.assignment.shards)
                 members.append(
                     Member(worker_id, record.address, record.incarnation, record.join_epoch)
                 )
-        for worker_id, shard in shards.items():
+        for worker_id, hosted in shards.items():
             replica = self.replicas[worker_id]
             if replica.pool is None:
                 continue
-            peers = [other for other in shards if shards[other] == shard and other != worker_id]
+            peers = [other for other in shards if shards[other] & hosted and other != worker_id]
+            next_shards = {shard + 1 for shard in hosted}
             configuration = Configure(
                 version,
                 epoch,
@@ -121,7 +156,9 @@ class Group:
                 replica.pool.graph,
                 members,
                 replicas=peers if self._streams_kv else [],
-                successors=[other for other in shards if shards[other] == shard + 1],
+                successors=[
+                    other for other in shards if shards[other] & next_shards and other != worker_id
+                ],
             )
             if replica.update_configuration(configuration):
                 self.publish_replica(replica)
@@ -132,7 +169,7 @@ class Group:
             return
         worker, record = replica.worker, replica.worker.record
         update = UpdateReplica(
-            replica.replica_id,
+            worker.worker_id,
             record.name,
             record.address,
             replica.slot,
@@ -141,6 +178,9 @@ class Group:
             replica.configuration,
             replica.has_weights,
             is_draining=not worker.is_active,
+            assignment=replica.assignment,
+            memory_limit=worker.memory_limit,
+            block_count=replica.block_count,
         )
         self._send_change(update)
 

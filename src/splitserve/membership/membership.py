@@ -1,6 +1,6 @@
 """Decides which worker hosts which replica: eviction, readmission, spares and planned work.
 
-A slot is the position of one replica in a group, and a member is a worker that fills one. A worker
+A slot is a position in a group with a set of shards, and a member is a worker in one. A worker
 is fenced at once, but provisioned for a slot only after the epoch that admits it is committed.
 Rerouting around a failure is the scheduler's job, and depends on neither.
 
@@ -14,11 +14,12 @@ from collections.abc import Collection
 from splitserve.clock import TAKEOVER_GRACE_S, Clock
 from splitserve.errors import UserError
 from splitserve.membership import effects, events
-from splitserve.membership.cluster_state import ClusterRecord, WorkerMode
+from splitserve.membership.cluster_state import ClusterRecord, RingLayout, WorkerMode
 from splitserve.membership.epochs import Epochs
 from splitserve.membership.group import Group
 from splitserve.membership.provisioning.blob_sources import list_blob_sources
 from splitserve.membership.replica import Replica, ReplicaState
+from splitserve.membership.rings import RingPlanner
 from splitserve.membership.timeouts import MembershipTimeouts
 from splitserve.membership.worker import Worker, WorkerState
 from splitserve.placement.topology import Slot
@@ -48,8 +49,7 @@ class Membership:
         self._timeouts = MembershipTimeouts(settings.eviction_timeout_s)
         self._clock = clock
         self._configuration_versions = generate_ids(term)
-        self._generating_at = 0.0
-        self._final_epoch: int | None = None  # Its placement needs a new term.
+        self._rings = RingPlanner(record, self._timeouts, clock)
         self._start_missing_groups(term)
         for worker_id, worker_record in enumerate(record.workers):
             if worker_record.mode != "removed":
@@ -65,10 +65,10 @@ class Membership:
                 self.epochs.release_proposals()
             case events.GroupReported(index, WorkerDefect() as report):
                 self._convict_worker(index, report)
-            case events.ReconcileDue(idle_groups, is_generating):
+            case events.ReconcileDue(idle_groups):
                 self._remove_drained_groups(idle_groups)
                 self._reconcile_workers()
-                self._shrink_kv_pools(is_generating=is_generating)
+                self._reconcile_layouts()
             case events.EpochCommitted(epoch):
                 self._enter_epoch(epoch)
             case events.WorkerConnected():
@@ -97,18 +97,22 @@ class Membership:
         """Return what the replica's scheduler last reported about it."""
         return self._groups[replica.slot.group].get_status(replica)
 
+    def get_route(self, group_index: int) -> tuple[int, ...]:
+        return self._groups[group_index].route
+
     def get_defect(self, worker: Worker) -> str | None:
         """Return why the worker's present incarnation was convicted, if it was."""
         return self.record.defects.get(worker.record.incarnation)
 
     def describe_memory_shortfall(self, worker: Worker) -> str | None:
-        """Return why the worker's memory is too small for its slot, if it is."""
-        slot = worker.record.slot
-        if slot is None or self._has_memory(worker, slot):
+        """Return why the worker's memory is too small for its slot and one context, if it is."""
+        slot, block_count = worker.record.slot, self.record.placement.blocks_per_session
+        if slot is None or self.record.count_pool_blocks(slot, worker.memory_limit) >= block_count:
             return None
+        required_bytes = self.record.get_assignment(slot).required.get_total_bytes(block_count)
         return (
-            f"it has {worker.memory_limit / 1e6:,.1f} MB of memory, but shard {slot.shard} needs "
-            f"{self.record.placement.required_bytes[slot.shard] / 1e6:,.1f} MB"
+            f"it has {worker.memory_limit / 1e6:,.1f} MB of memory, but its layers need "
+            f"{required_bytes / 1e6:,.1f} MB with one context"
         )
 
     def is_reachable(self, worker: Worker) -> bool:
@@ -128,6 +132,7 @@ class Membership:
                 raise UserError(f"{change.name} is at {worker.record.address}: remove it first")
         elif change.action == "add" and address:
             worker = self._add_worker(self.record.add_worker(change.name, address))
+            self.record.include_added_workers()
         else:
             raise UserError(f"there is no worker named {change.name}; adding one takes an address")
         worker.set_mode(_MODES[change.action])
@@ -169,12 +174,13 @@ class Membership:
         return address
 
     def _check_spare_count(self) -> None:
-        placement = self.record.placement
-        required_count = placement.topology.shard_count * placement.topology.replication_factor
+        slots = self.record.list_slots()
+        slots = [slot for slot in slots if slot.group == slots[0].group]
+        required_count = len(slots)
         spare_count = sum(
             self._is_available(worker)
             and not worker.record.slot
-            and worker.memory_limit >= min(placement.required_bytes)
+            and any(self._has_memory(worker, slot) for slot in slots)
             for worker in self.workers.values()
         )
         if spare_count < required_count:
@@ -279,10 +285,6 @@ class Membership:
 
     def _enter_epoch(self, epoch: int) -> None:
         self.epochs.record_commit(epoch)
-        if epoch == self._final_epoch:
-            reason = f"the KV pools shrink to {self.record.placement.block_count} blocks"
-            self._effects.append(effects.EndTerm(reason))
-            return
         self._effects.append(effects.SetEpoch(epoch))
         if epoch == self.epochs.proposed:  # No proposal waits for a scheduler.
             for index in self._groups.keys() - self.record.list_groups():
@@ -339,8 +341,7 @@ class Membership:
         if replica.stalled_s < self._timeouts.progress_s:
             return False
         group, slot = self._groups[replica.slot.group], replica.slot
-        is_covered = any(map(group.is_in_sync, group.list_shard_replicas(slot.shard)))
-        if group.get_status(replica).is_serving and not is_covered:
+        if group.get_status(replica).is_serving and not group.is_covered(replica):
             return False
         spare = self._find_candidate(slot)
         # If the spare has stalled too, the cause is elsewhere, and swapping would undo progress.
@@ -354,15 +355,20 @@ class Membership:
                 logger.info("%s becomes a spare", surplus.worker.name)
                 self._fence_replica(surplus)
             return
-        needs_worker = not replicas or self._is_shard_down(group, slot.shard)
+        needs_worker = not replicas or self._has_lost_shard(group, replicas[0])
         if needs_worker and (candidate := self._find_candidate(slot)):
             self._admit_worker(candidate, slot)
 
-    def _is_shard_down(self, group: Group, shard: int) -> bool:
-        return self._clock.now > TAKEOVER_GRACE_S and all(
-            replica.is_down_for(self._timeouts.substitution_s)
-            for replica in group.list_shard_replicas(shard)
-        )
+    def _has_lost_shard(self, group: Group, replica: Replica) -> bool:
+        """Return whether one of the shards that it serves is down on all of its workers."""
+
+        def is_down(other: Replica) -> bool:
+            return other.is_down_for(self._timeouts.substitution_s)
+
+        if self._clock.now <= TAKEOVER_GRACE_S or not is_down(replica):
+            return False
+        holders = map(group.list_shard_replicas, replica.assignment.served)
+        return any(all(map(is_down, replicas)) for replicas in holders)
 
     def _provision_worker(self, worker: Worker) -> None:
         """Give an idle worker the command for its role."""
@@ -372,9 +378,15 @@ class Membership:
         is_kv_expired = self._clock.now - worker.served_at > self._timeouts.drained_kv_s
         if replica := self.find_replica(worker):
             worker.start_hosting()
-            replica.start_allocating()
+            replica.start_allocating(
+                self.record.count_pool_blocks(replica.slot, worker.memory_limit)
+            )
             sources = list_blob_sources(self.record, worker_id)
-            self._effects.append(effects.ProvisionWorker(worker_id, replica.slot, sources))
+            self._effects.append(
+                effects.ProvisionWorker(
+                    worker_id, replica.slot, sources, replica.assignment, replica.block_count
+                )
+            )
         elif self._is_available(worker):
             worker.start_staging()
             sources = list_blob_sources(self.record, worker_id)
@@ -390,42 +402,52 @@ class Membership:
             if self.record.group_modes[index] == "draining":
                 self._remove_group(self._groups[index])
 
-    def _shrink_kv_pools(self, *, is_generating: bool) -> None:
-        """Fit the pools to workers that lost memory and that no spare has replaced.
-
-        That discards all KV, so it waits until no session has run for an eviction timeout.
-        """
-        if is_generating:
-            self._generating_at = self._clock.now
-        idle_s = self._clock.now - self._generating_at
-        if idle_s < max(self._timeouts.eviction_s, TAKEOVER_GRACE_S) or self._final_epoch:
+    def _reconcile_layouts(self) -> None:
+        if not self.record.layouts:
             return
-        placement = self.record.placement
-        for worker in self.workers.values():
-            if self._is_available(worker) and (slot := worker.record.slot):
-                placement = placement.shrink_to_fit(slot.shard, worker.memory_limit)
-        if placement is not self.record.placement:
-            self.record.placement = placement
-            self._final_epoch = self.epochs.propose_epoch()
+        spares = [w for w in self.workers.values() if self._is_available(w) and not w.record.slot]
+        for group in map(self._groups.__getitem__, self.record.list_groups()):
+            if layout := self._rings.plan_next_layout(group, spares):
+                self._set_layout(group, layout)
+                return  # It may take a spare.
 
     def _find_candidate(self, slot: Slot, excluded: Worker | None = None) -> Worker | None:
-        """Choose a worker for `slot`, preferring its last one, which may have weights and KV."""
+        """Choose a worker for `slot`, preferring its last one, which may have weights and KV.
+
+        Only that one may have too little memory, which reduces the KV pool of its whole group.
+        """
+
+        def rank_worker(worker: Worker) -> tuple[bool, ...]:
+            return not self._has_memory(worker, slot), worker.has_stalled, not worker.record.slot
+
         candidates = [
             worker
             for worker in self.workers.values()
             if self._is_available(worker)
             and worker is not excluded
-            and worker.record.slot in (slot, None)
-            and self._has_memory(worker, slot)
+            and self._can_fill_slot(worker, slot)
         ]
-        return min(candidates, key=lambda w: (w.has_stalled, w.record.slot is None), default=None)
+        return min(candidates, key=rank_worker, default=None)
+
+    def _can_fill_slot(self, worker: Worker, slot: Slot) -> bool:
+        if worker.record.slot:
+            return worker.record.slot == slot and not self.describe_memory_shortfall(worker)
+        return self._has_memory(worker, slot) and not self._shares_failure_domain(worker, slot)
+
+    def _shares_failure_domain(self, worker: Worker, slot: Slot) -> bool:
+        group, domain = self._groups[slot.group], worker.record.failure_domain
+        if all(other.record.failure_domain in (domain, "") for other in self.workers.values()):
+            return False  # The cluster is a trial on one machine.
+        partners = group.list_partners(slot, self.record.get_assignment(slot))
+        return any(other.worker.record.failure_domain == domain for other in partners)
 
     def _is_available(self, worker: Worker) -> bool:
         is_free = worker.is_connected and worker.is_active and not worker.record.is_member
         return is_free and not self.get_defect(worker)
 
     def _has_memory(self, worker: Worker, slot: Slot) -> bool:
-        return worker.memory_limit >= self.record.placement.required_bytes[slot.shard]
+        block_count = self.record.count_pool_blocks(slot, worker.memory_limit)
+        return block_count == self.record.placement.block_count
 
     # Changes of the record
 
@@ -447,7 +469,7 @@ class Membership:
 
     def _add_replica(self, worker: Worker, slot: Slot, join_epoch: int) -> Replica:
         worker.join_group(slot, join_epoch)
-        replica = Replica(worker, slot, self._clock)
+        replica = Replica(worker, slot, self.record.get_assignment(slot), self._clock)
         self._groups[slot.group].add_replica(replica)
         return replica
 
@@ -492,6 +514,18 @@ class Membership:
         for worker in self.workers.values():
             if worker.record.slot == slot and not worker.record.is_member:
                 worker.release_slot()
+
+    def _set_layout(self, group: Group, layout: RingLayout) -> None:
+        logger.info("group %d has a new layout of %d workers", group.index, len(layout))
+        for position in self.record.layouts[group.index].keys() - layout.keys():
+            self._release_slot(Slot(group.index, position, 0))
+        self.record.layouts[group.index] = layout
+        for replica in group.replicas.values():
+            replica.set_assignment(layout[replica.slot.shard])
+            group.publish_replica(replica)
+        self._configure_group(group)
+        self.epochs.propose_epoch()
+        self._reconcile_workers()
 
     def _configure_group(self, group: Group) -> None:
         group.configure_replicas(next(self._configuration_versions), self.epochs.committed)

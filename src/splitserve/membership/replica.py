@@ -7,7 +7,8 @@ from msgspec.structs import replace
 from splitserve.clock import Clock
 from splitserve.membership.events import KvPoolReady
 from splitserve.membership.worker import Worker
-from splitserve.placement.topology import ReplicaId, Slot
+from splitserve.placement.layout import Assignment
+from splitserve.placement.topology import Slot
 from splitserve.protocol.scheduler import Health, ReplicaStatus
 from splitserve.protocol.worker import Configure
 
@@ -24,10 +25,11 @@ class ReplicaState(Enum):
 class Replica:
     """Tracks provisioning and progress. The group's scheduler judges health and KV."""
 
-    def __init__(self, worker: Worker, slot: Slot, clock: Clock) -> None:
-        self.replica_id = ReplicaId(worker.worker_id)  # A worker has one slot.
+    def __init__(self, worker: Worker, slot: Slot, assignment: Assignment, clock: Clock) -> None:
         self.worker = worker
         self.slot = slot
+        self.assignment = assignment
+        self.block_count = 0  # Of its KV pool, once it is provisioned.
         self.state = ReplicaState.PENDING
         self.is_substitute = False  # It covers for another replica in the same slot.
         self.pool: KvPoolReady | None = None
@@ -59,7 +61,11 @@ class Replica:
     def set_substitute(self, is_substitute: bool) -> None:
         self.is_substitute = is_substitute
 
-    def start_allocating(self) -> None:
+    def set_assignment(self, assignment: Assignment) -> None:
+        self.assignment = assignment
+
+    def start_allocating(self, block_count: int) -> None:
+        self.block_count = block_count
         self._advance_state(ReplicaState.PENDING, ReplicaState.ALLOCATING)
 
     def start_loading(self, pool: KvPoolReady) -> None:

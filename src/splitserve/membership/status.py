@@ -1,9 +1,11 @@
 """Describes shards, workers and missing redundancy for operators."""
 
 from collections.abc import Iterator
+from itertools import groupby
 
 from splitserve.membership.membership import Membership
 from splitserve.membership.worker import Worker, WorkerState
+from splitserve.placement.routes import list_shards
 from splitserve.protocol import session as protocol
 
 
@@ -23,15 +25,23 @@ def describe_workers(membership: Membership) -> Iterator[protocol.WorkerStatus]:
 
 
 def describe_shards(membership: Membership) -> list[protocol.ShardStatus]:
-    record = membership.record
-    shards = {
-        (group, shard): protocol.ShardStatus(group, layers, [])
-        for group in record.list_groups()
-        for shard, layers in enumerate(record.placement.layer_ranges)
-    }
-    for slot, name in sorted((w.slot, w.name) for w in record.workers if w.slot):
-        shards[slot.group, slot.shard].workers.append(name)
-    return list(shards.values())
+    """Describe each range of layers with the same workers. In a ring, the first one runs it."""
+    record, ranges = membership.record, membership.record.placement.layer_ranges
+    holders: dict[int, list[list[str]]] = {i: [[] for _ in ranges] for i in record.list_groups()}
+    for slot, worker_id in sorted((w.slot, i) for i, w in enumerate(record.workers) if w.slot):
+        assignment, route = record.get_assignment(slot), membership.get_route(slot.group)
+        running = list_shards(route, worker_id) if route else assignment.served
+        for shard in assignment.shards:
+            names = holders[slot.group][shard]
+            is_first = slot.replica_index == 0 and shard in running
+            names.insert(0 if is_first else len(names), record.workers[worker_id].name)
+    shards = []
+    for group, names_by_shard in holders.items():
+        for names, run in groupby(range(len(ranges)), key=names_by_shard.__getitem__):
+            indices = list(run)
+            layers = ranges[indices[0]][0], ranges[indices[-1]][1]
+            shards.append(protocol.ShardStatus(group, layers, names))
+    return shards
 
 
 def describe_unprotected_slots(membership: Membership) -> Iterator[str]:
@@ -43,7 +53,9 @@ def describe_unprotected_slots(membership: Membership) -> Iterator[str]:
         if membership.get_replica_status(replica).is_in_sync
     }
     for slot in membership.record.list_slots():
-        if slot not in workers:
+        if slot not in workers and membership.record.layouts:
+            yield f"position {slot.shard} of the ring in group {slot.group} has no worker"
+        elif slot not in workers:
             group, shard, replica_index = slot
             yield f"replica {replica_index} of shard {shard} in group {group} has no worker"
         elif slot not in protected_slots:
@@ -63,6 +75,10 @@ def _describe_state(membership: Membership, worker: Worker) -> tuple[protocol.Wo
     if replica is None:
         return "spare", ""
     if not worker.is_active:
-        return "draining", "waiting for the shard's other replicas to be in sync"
+        return "draining", "waiting for the other replicas of its layers to take over"
     status = membership.get_replica_status(replica)
+    planned_count = membership.record.placement.block_count
+    if not status.detail and 0 < replica.block_count < planned_count:
+        share = replica.block_count / planned_count
+        return status.state, f"its memory limits its group to {share:.1%} of the planned KV pool"
     return status.state, status.detail

@@ -6,6 +6,7 @@ from enum import Enum, auto
 from splitserve.clock import Clock
 from splitserve.membership.cluster_state import WorkerMode, WorkerRecord
 from splitserve.membership.events import WorkerConnected, WorkerDisconnected
+from splitserve.placement.resources import WorkerSpec
 from splitserve.placement.topology import Slot
 
 
@@ -36,6 +37,7 @@ class Worker:
         self.disconnection_reason = "it has not answered yet"
         self.dialed_address = record.address  # Or the record's fallback address.
         self.memory_limit = 0
+        self.speed = 1.0
         self.has_stalled = False  # This incarnation was replaced for making no progress.
         self.restart_interval_s = math.inf  # Between its last two restarts as a member.
         self.served_at = 0.0  # When its last replica was last alive.
@@ -46,6 +48,10 @@ class Worker:
     @property
     def name(self) -> str:
         return self.record.name
+
+    @property
+    def spec(self) -> WorkerSpec:
+        return WorkerSpec(self.memory_limit, self.name, self.record.failure_domain, self.speed)
 
     @property
     def is_connected(self) -> bool:
@@ -63,7 +69,8 @@ class Worker:
         record = self.record
         has_restarted = record.incarnation not in (0, event.incarnation)
         self._set_state(WorkerState.IDLE)
-        self.memory_limit = event.memory_limit
+        self.memory_limit, self.speed = event.memory_limit, event.speed
+        record.failure_domain = event.failure_domain
         record.incarnation = event.incarnation
         if self.dialed_address != record.address:
             record.address, record.fallback_address = self.dialed_address, None

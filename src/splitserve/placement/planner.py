@@ -1,70 +1,30 @@
 """Assigns layers to shards and sizes the KV pool from the workers' memory."""
 
+import bisect
 import math
 from collections.abc import Callable, Iterable, Sequence
 from itertools import accumulate, pairwise, product
-from typing import NamedTuple
-
-import msgspec
 
 from splitserve.errors import UserError
-from splitserve.placement.topology import Slot, Topology
+from splitserve.placement.failure_domains import list_domains
+from splitserve.placement.layout import Assignment, Placement
+from splitserve.placement.resources import MAX_BLOCK_COUNT, ShardSize, WorkerSpec
+from splitserve.placement.ring import normalize_speeds, plan_ring
+from splitserve.placement.topology import Ring, Slot, Topology
 from splitserve.tensor.device import BLOCK_SIZE
 
-# Bounds the inventories and the coordinator's memory when a small model has large workers.
-MAX_BLOCK_COUNT = 16_384
-# A kernel or firmware update changes a machine's memory slightly. The remainder absorbs that,
-# because resizing the pools discards all KV. See journal/durable-membership.md.
+__all__ = ["Placement", "ShardSize", "list_slots", "plan_layouts", "plan_placement"]
+
+# A kernel or firmware update changes a machine's memory slightly. The remainder absorbs that, so
+# the worker keeps its KV pool. See journal/durable-membership.md.
 PLANNED_MEMORY_SHARE = 0.995
-
-
-class ShardSize(NamedTuple):
-    weight_bytes: int
-    block_bytes: int
-
-    def get_total_bytes(self, block_count: int) -> int:
-        return self.weight_bytes + block_count * self.block_bytes
-
-    def plan_block_count(self, memory_limit: int, min_block_count: int) -> int:
-        """Size the KV pool of a worker in which at least `min_block_count` blocks fit."""
-        kv_bytes = int(memory_limit * PLANNED_MEMORY_SHARE) - self.weight_bytes
-        return max(min(kv_bytes // self.block_bytes, MAX_BLOCK_COUNT), min_block_count)
-
-
-class WorkerMemory(NamedTuple):
-    memory_limit: int
-    name: str
-
-
-class Placement(msgspec.Struct, frozen=True):
-    """The same in every group. A block has the same index on every worker of its group."""
-
-    topology: Topology
-    layer_ranges: tuple[tuple[int, int], ...]
-    required_bytes: tuple[int, ...]  # Per shard.
-    block_count: int
-    block_size: int = BLOCK_SIZE
-    shard_sizes: tuple[ShardSize, ...] = ()  # Absent from version 1 of the cluster record.
-
-    def shrink_to_fit(self, shard: int, memory_limit: int) -> "Placement":
-        """Return a placement whose pools fit a worker of `shard` with `memory_limit`.
-
-        It is this placement if that already fits, or if not even one context would.
-        """
-        if memory_limit >= self.required_bytes[shard]:
-            return self
-        size = self.shard_sizes[shard]
-        min_block_count = math.ceil(self.topology.context_length / self.block_size)
-        if memory_limit < size.get_total_bytes(min_block_count):
-            return self
-        block_count = size.plan_block_count(memory_limit, min_block_count)
-        required_bytes = tuple(other.get_total_bytes(block_count) for other in self.shard_sizes)
-        return msgspec.structs.replace(self, required_bytes=required_bytes, block_count=block_count)
+# Each running session has a partly filled block, and a worker keeps an eighth of them free.
+TAIL_BLOCKS_PER_SESSION = 1.2
 
 
 def list_slots(topology: Topology, groups: Iterable[int]) -> list[Slot]:
     """Return the slots of `groups` in the order in which `--rpc` fills them."""
-    indices = product(groups, range(topology.replication_factor), range(topology.shard_count))
+    indices = product(groups, range(topology.lane_count), range(topology.stage_count))
     return [Slot(group, shard, replica) for group, replica, shard in indices]
 
 
@@ -72,7 +32,87 @@ def plan_placement(
     topology: Topology,
     layer_count: int,
     measure_shard: Callable[[range], ShardSize],
-    workers: Sequence[WorkerMemory],
+    workers: Sequence[WorkerSpec],
+) -> Placement:
+    """Return the shards and the KV pool for `workers`, which are in slot order."""
+    if topology.ring is None:
+        return _place_dedicated(topology, layer_count, measure_shard, workers)
+    layer_ranges = tuple(pairwise(range(layer_count + 1)))
+    sizes = tuple(measure_shard(range(*layers)) for layers in layer_ranges)
+    empty = Placement(topology, layer_ranges, (), 0, shard_sizes=sizes)
+    return _size_ring_pool(empty, topology.ring, workers)
+
+
+def plan_layouts(placement: Placement, workers: Sequence[WorkerSpec]) -> list[list[Assignment]]:
+    """Return each ring's assignments in slot order, or an empty list if one has no room."""
+    topology = placement.topology
+    if topology.ring is None:
+        return []
+    # Groups of equal workers have equal layouts, so a large cluster plans only a few.
+    layouts: dict[tuple[WorkerSpec, ...], list[Assignment]] = {}
+    groups = [
+        _anonymize_workers(workers[start : start + topology.group_size])
+        for start in range(0, len(workers), topology.group_size)
+    ]
+    for group in dict.fromkeys(groups):
+        if (layout := plan_ring(placement, group)) is None:
+            return []
+        layouts[group] = layout
+    return [layouts[group] for group in groups]
+
+
+def resize_ring_pool(placement: Placement, ring: Ring, block_count: int) -> Placement:
+    # Short contexts let more sessions run. Their tails are written to the disk instead.
+    session_count = min(block_count / placement.blocks_per_session, ring.session_count)
+    tail_count = min(math.ceil(session_count * TAIL_BLOCKS_PER_SESSION), block_count // 2)
+    return placement.resize_pool(block_count, tail_count)
+
+
+def _anonymize_workers(workers: Sequence[WorkerSpec]) -> tuple[WorkerSpec, ...]:
+    domains, speeds = list_domains(workers), normalize_speeds(workers)
+    return tuple(
+        WorkerSpec(worker.memory_limit, "", str(domains.index(domain)), speed)
+        for worker, domain, speed in zip(workers, domains, speeds, strict=True)
+    )
+
+
+def _size_ring_pool(empty: Placement, ring: Ring, workers: Sequence[WorkerSpec]) -> Placement:
+    """Size the pool for `ring.session_count`, or for what fits after the loss of any one worker.
+
+    It is larger only as far as every backup stays in memory, because reading one lengthens a stall.
+    """
+    workers, min_count = workers[: empty.topology.slot_count], empty.blocks_per_session
+    target_count = min(ring.session_count * min_count, MAX_BLOCK_COUNT)
+
+    def is_too_large(block_count: int) -> bool:
+        placement = resize_ring_pool(empty, ring, block_count)
+        layouts = plan_layouts(placement, workers)
+        reads_disk = any(assignment.promoted for layout in layouts for assignment in layout)
+        return not layouts or (reads_disk and block_count > target_count)
+
+    if is_too_large(min_count):
+        smallest, model_bytes = (
+            min(workers),
+            sum(resize_ring_pool(empty, ring, min_count).required_bytes),
+        )
+        raise UserError(
+            f"{ring.worker_count} workers have too little memory for layers of "
+            f"{model_bytes / 1e6:,.1f} MB in all, with one context of "
+            f"{empty.topology.context_length} tokens, once any one of them has failed; "
+            f"{smallest.name} has {smallest.memory_limit / 1e6:,.1f} MB. "
+            "Add memory or workers, or lower --ctx-size."
+        )
+    counts = range(min_count + 1, MAX_BLOCK_COUNT + 1)
+    return resize_ring_pool(
+        empty, ring, min_count + bisect.bisect_left(counts, True, key=is_too_large)
+    )
+
+
+def _place_dedicated(
+    topology: Topology,
+    layer_count: int,
+    measure_shard: Callable[[range], ShardSize],
+    workers: Sequence[WorkerSpec],
 ) -> Placement:
     """Split the layers in proportion to memory, or to `tensor_split`, and fill the rest with KV."""
     smallest_workers = [
@@ -98,10 +138,11 @@ def plan_placement(
     ]
     if shortfalls:
         raise UserError("; ".join(shortfalls) + ". Add memory or shards, or lower --ctx-size.")
-    block_count = min(
-        size.plan_block_count(worker.memory_limit, min_block_count)
+    fitting_count = min(
+        size.count_fitting_blocks(int(worker.memory_limit * PLANNED_MEMORY_SHARE))
         for worker, size in zip(smallest_workers, sizes, strict=True)
     )
+    block_count = max(fitting_count, min_block_count)
     required_bytes = tuple(size.get_total_bytes(block_count) for size in sizes)
     return Placement(topology, layer_ranges, required_bytes, block_count, shard_sizes=tuple(sizes))
 

@@ -10,8 +10,9 @@ from enum import IntEnum
 
 import msgspec
 
+from splitserve.placement.layout import Assignment
 from splitserve.placement.planner import Placement
-from splitserve.placement.topology import ReplicaId, Slot
+from splitserve.placement.topology import Slot
 from splitserve.protocol.message import Message
 from splitserve.protocol.session import FinishReason, SessionRequest, WorkerState
 from splitserve.protocol.worker import AttachScheduler, Configure
@@ -39,10 +40,10 @@ class RenewLease(Message):
 
 
 class UpdateReplica(Message):
-    """Add a replica that has its KV pool, or change its role."""
+    """Add a member that has its KV pool, or change its role or its replicas."""
 
-    replica_id: ReplicaId
-    name: str  # Of its worker.
+    worker_id: int
+    name: str
     address: str
     slot: Slot
     join_epoch: int
@@ -50,10 +51,9 @@ class UpdateReplica(Message):
     configuration: Configure
     has_weights: bool
     is_draining: bool
-
-    @property
-    def worker_id(self) -> int:
-        return self.replica_id.worker_id
+    assignment: Assignment
+    memory_limit: int
+    block_count: int  # Of its KV pool. The group allocates only blocks that every member has.
 
 
 class RemoveReplica(Message):
@@ -139,7 +139,7 @@ class Health(IntEnum):
 
 
 class ReplicaStatus(msgspec.Struct, array_like=True, gc=False):
-    """A scheduler's view of one replica. The defaults describe one that has not answered yet."""
+    """A scheduler's view of one member. The defaults describe one that has not answered yet."""
 
     state: WorkerState = "loading"
     detail: str = ""
@@ -158,11 +158,15 @@ class GroupStatus(Message):
     change_count: int = 0  # The `ReplicaChange` messages that it reflects.
     outage: str | None = "the group has not started yet"
     degradations: list[str] = []
-    replicas: dict[ReplicaId, ReplicaStatus] = {}
+    replicas: dict[int, ReplicaStatus] = {}  # By worker id.
     counters: dict[str, int] = {}
     prefill_token_count: int = 0  # Still to be computed.
     step_count: int = 0  # These two are sums over the devices.
     overrun_count: int = 0
+    route: tuple[int, ...] = ()  # Of a ring: the id of the worker that runs each shard.
+    is_moving: bool = False  # Whether that route is about to change.
+    expected_stall_s: float = 0.0  # After the loss of any one worker.
+    disk_write_rate: float = 0.0  # Of the busiest worker, in bytes per second.
 
 
 ReplicaChange = UpdateReplica | RemoveReplica

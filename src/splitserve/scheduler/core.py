@@ -78,7 +78,7 @@ class SchedulerCore:
         self.cursors = CursorTable(
             clock, policy, router, inventory, self._isolation, self.steps, self.counters
         )
-        self._depth = PipelineDepth(clock, topology.shard_count, settings.pipeline_depth)
+        self._depth = PipelineDepth(clock, topology.stage_count, settings.pipeline_depth)
         self._output_policy = (
             Verifier(topology.replication_factor) if policy.verifies_outputs else OutputPolicy()
         )
@@ -95,9 +95,9 @@ class SchedulerCore:
             self.counters,
         )
         self._probes = ProbeTable(clock, self.kv.blocks, builder)
-        self._progress = ProgressMonitor(clock, topology.shard_count)
+        self._progress = ProgressMonitor(clock, topology.stage_count)
         self._repair = KvRepair(
-            policy, topology.shard_count, inventory, self.kv.blocks, self.replicas, self.cursors
+            policy, placement.layer_ranges, inventory, self.kv.blocks, self.replicas, self.cursors
         )
         self._status = StatusBuilder(self.workers, self.detector, self.replicas, self.cursors)
 
@@ -236,29 +236,16 @@ class SchedulerCore:
         elif not self.workers.is_defective(change.attachment.incarnation):
             self.workers.update_role(change)
             if self.workers.is_connected(change.worker_id):
-                self._apply_role(change)
-
-    def _apply_role(self, role: messages.UpdateReplica) -> None:
-        replica = self.replicas.find_replica(role.replica_id)
-        if replica is None:
-            replica = self.replicas.reset_replica(role)
-            self._monitor_worker(role.worker_id)
-        if replica.apply_role(role):
-            self._update_routes()
+                self.replicas.apply_role(change)
+                self._update_routes()
+            self.kv.blocks.set_block_limit(min(r.block_count for r in self.workers.list_roles()))
 
     def _handle_connection(self, worker_id: int) -> None:
-        self.workers.record_connection(worker_id)
-        self._monitor_worker(worker_id)
-        roles = self.workers.list_roles(worker_id)
-        for role in roles:
-            self.replicas.reset_replica(role)
-        for role in roles:
-            self._apply_role(role)
-
-    def _monitor_worker(self, worker_id: int) -> None:
         """Start a worker's health estimates anew, with a poll for its whole inventory."""
-        shards = frozenset(role.slot.shard for role in self.workers.list_roles(worker_id))
-        self.detector.add_worker(worker_id, shards)
+        role = self.workers.get_role(worker_id)
+        self.workers.record_connection(worker_id)
+        self.detector.add_worker(worker_id, frozenset(role.assignment.served))
+        self.replicas.reset_worker(role)
 
     def _handle_disconnection(self, worker_id: int, reason: str) -> None:
         if self.workers.is_connected(worker_id):

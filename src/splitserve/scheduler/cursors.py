@@ -9,7 +9,7 @@ from collections.abc import KeysView, ValuesView
 
 from splitserve.clock import Clock
 from splitserve.placement.replication import ReplicationPolicy
-from splitserve.placement.topology import ReplicaId, Route
+from splitserve.placement.topology import Route
 from splitserve.scheduler.batching.pipeline import Cursor, Pipeline
 from splitserve.scheduler.health.isolation import IsolationTable
 from splitserve.scheduler.kv.inventory import KvInventory
@@ -66,8 +66,12 @@ class CursorTable:
             if sequence.output_count
         )
 
-    def is_replica_used(self, replica_id: ReplicaId) -> bool:
-        return any(replica_id in item.route and self._is_active(item) for item in self.pipelines)
+    def list_active_routes(self) -> list[tuple[int, ...]]:
+        """Return the worker ids of each route that has a sequence or a step."""
+        return [item.worker_ids for item in self.pipelines if self._is_active(item)]
+
+    def is_worker_used(self, worker_id: int) -> bool:
+        return any(worker_id in route for route in self.list_active_routes())
 
     # Sequences
 

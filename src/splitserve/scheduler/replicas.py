@@ -1,15 +1,14 @@
 """The replicas of a group's shards: which can serve, and which lag behind their shard's KV."""
 
-import logging
 from enum import Enum, auto
+
+import numpy as np
 
 from splitserve.placement.topology import ReplicaId, Topology
 from splitserve.protocol.scheduler import Health, UpdateReplica
 from splitserve.scheduler.health.failure_detector import FailureDetector
 from splitserve.scheduler.kv.inventory import KvInventory
 from splitserve.scheduler.router import DRAINING_COST, HEALTH_COSTS, Candidate, Router
-
-logger = logging.getLogger(__name__)
 
 MAX_IN_SYNC_LAG_TOKENS = 512
 CAUGHT_UP_LAG_TOKENS = 16
@@ -29,39 +28,43 @@ class ReplicaState(Enum):
 class Replica:
     """One shard on one worker. It remains while the worker is disconnected, until it is fenced."""
 
-    def __init__(self, role: UpdateReplica) -> None:
-        self.replica_id = role.replica_id
+    def __init__(self, role: UpdateReplica, shard: int) -> None:
+        self.replica_id = ReplicaId(role.worker_id, shard)
         self.worker_id = role.worker_id
-        self.slot = role.slot
+        self.worker_name = role.name
+        self.shard = shard
+        self.replica_index = role.slot.replica_index
         self.state = ReplicaState.UNREPORTED
         self.lag_tokens = 0
-        self.has_weights = False  # The coordinator decides these two.
+        self.has_weights = False  # In memory or on its worker's disk.
+        self.is_loaded = False  # In memory, so it can run steps and supply KV.
+        self.is_primary = False  # The coordinator decides these two.
         self.is_draining = False
-        self._name = role.name
 
     @property
     def has_inventory(self) -> bool:
         return self.state is not ReplicaState.UNREPORTED
 
-    def apply_role(self, role: UpdateReplica) -> bool:
-        """Apply the coordinator's decisions, and return whether they change the routes."""
-        previous = self.has_weights, self.is_draining
-        self.has_weights = self.has_weights or role.has_weights
+    @property
+    def is_in_sync(self) -> bool:
+        return self.state is ReplicaState.IN_SYNC
+
+    def apply_role(self, role: UpdateReplica) -> None:
+        self.is_primary = self.shard in role.assignment.served
         self.is_draining = role.is_draining
-        return (self.has_weights, self.is_draining) != previous
+        self.has_weights = self.is_loaded = self.has_weights or role.has_weights
 
     def record_inventory(self) -> None:
         if self.state is ReplicaState.UNREPORTED:
             self.state = ReplicaState.CATCHING_UP
 
-    def record_lag(self, lag_tokens: int) -> None:
+    def record_lag(self, lag_tokens: int, *, has_most_kv: bool) -> None:
         self.lag_tokens = lag_tokens
-        if self.state is ReplicaState.CATCHING_UP and lag_tokens <= CAUGHT_UP_LAG_TOKENS:
+        has_caught_up = has_most_kv and lag_tokens <= CAUGHT_UP_LAG_TOKENS
+        if self.state is ReplicaState.CATCHING_UP and has_caught_up:
             self.state = ReplicaState.IN_SYNC
-            logger.info("%s has caught up with its shard's KV", self._name)
         elif self.state is ReplicaState.IN_SYNC and lag_tokens > MAX_IN_SYNC_LAG_TOKENS:
             self.state = ReplicaState.CATCHING_UP
-            logger.info("%s lags behind its shard's KV", self._name)
 
 
 class ReplicaTable:
@@ -73,63 +76,82 @@ class ReplicaTable:
         self._topology = topology
         self._inventory = inventory
         self._detector = detector
-        self._replicas: dict[ReplicaId, Replica] = {}
+        self._by_worker: dict[int, dict[int, Replica]] = {}  # By worker id and shard.
+        self._by_shard: list[dict[int, Replica]] = [{} for _ in range(topology.shard_count)]
 
     @property
     def has_all_inventories(self) -> bool:
-        inventory_count = sum(replica.has_inventory for replica in self._replicas.values())
-        return inventory_count >= self._topology.shard_count * self._topology.replication_factor
+        """Whether every replica that serves in a healthy group has reported its KV."""
+        inventory_count = sum(r.has_inventory and r.is_primary for r in self.list_replicas())
+        return inventory_count >= self._topology.shard_count * self._topology.lane_count
 
-    def reset_replica(self, role: UpdateReplica) -> Replica:
-        """Add a replica in state `UNREPORTED`, in place of any with the same id."""
-        replica = self._replicas[role.replica_id] = Replica(role)
-        self._inventory.reset_replica(role.replica_id)
-        return replica
+    def apply_role(self, role: UpdateReplica) -> None:
+        """Give a worker the replicas of `role`. Those that it already has keep their state."""
+        hosted = self._by_worker.setdefault(role.worker_id, {})
+        has_inventory = self.has_inventory(role.worker_id)
+        for shard in hosted.keys() - role.assignment.shards:
+            del hosted[shard], self._by_shard[shard][role.worker_id]
+        for shard in sorted(role.assignment.shards):
+            if shard not in hosted:
+                hosted[shard] = self._by_shard[shard][role.worker_id] = Replica(role, shard)
+            hosted[shard].apply_role(role)
+            if has_inventory:  # A replica that is added later starts without KV.
+                hosted[shard].record_inventory()
+        self._inventory.set_shards(role.worker_id, hosted)
+
+    def reset_worker(self, role: UpdateReplica) -> None:
+        """Put all of a worker's replicas in state `UNREPORTED`."""
+        self.remove_worker(role.worker_id)
+        self.apply_role(role)
 
     def remove_worker(self, worker_id: int) -> None:
-        for replica in self.list_hosted_replicas(worker_id):
-            del self._replicas[replica.replica_id]
-            self._inventory.remove_replica(replica.replica_id)
+        for shard in self._by_worker.pop(worker_id, ()):
+            del self._by_shard[shard][worker_id]
+        self._inventory.set_shards(worker_id, ())
 
-    def find_replica(self, replica_id: ReplicaId) -> Replica | None:
-        return self._replicas.get(replica_id)
+    def has_inventory(self, worker_id: int) -> bool:
+        return any(replica.has_inventory for replica in self.list_hosted_replicas(worker_id))
+
+    def list_worker_ids(self) -> list[int]:
+        return list(self._by_worker)
 
     def list_replicas(self) -> list[Replica]:
-        return list(self._replicas.values())
+        return [replica for hosted in self._by_worker.values() for replica in hosted.values()]
 
     def list_hosted_replicas(self, worker_id: int) -> list[Replica]:
-        return [replica for replica in self._replicas.values() if replica.worker_id == worker_id]
+        return list(self._by_worker.get(worker_id, {}).values())
 
-    def list_kv_sources(self, shard: int) -> list[Replica]:
+    def list_live_replicas(self, shard: int) -> list[Replica]:
         """Return the shard's replicas whose KV is known and reachable."""
-        return [
-            replica
-            for replica in self._replicas.values()
-            if replica.slot.shard == shard
-            and replica.has_inventory
-            and self._detector.get_health(replica.worker_id) < Health.DOWN
-        ]
+        replicas = self._by_shard[shard].values()
+        return [item for item in replicas if item.has_inventory and not self.is_down(item)]
 
     def list_serving_replicas(self, shard: int) -> list[Replica]:
-        """Return the shard's replicas that a route may cross."""
-        return [replica for replica in self.list_kv_sources(shard) if replica.has_weights]
+        """Return the shard's replicas that a route may cross, and that others may fetch from."""
+        return [replica for replica in self.list_live_replicas(shard) if replica.is_loaded]
 
     def is_down(self, replica: Replica) -> bool:
         return self._detector.get_health(replica.worker_id) == Health.DOWN
 
     def can_take_over(self, replica: Replica) -> bool:
         """Return whether the replica could run all of its shard's sequences at once."""
-        is_complete = replica.has_weights and replica.state is ReplicaState.IN_SYNC
+        is_complete = replica.has_weights and replica.is_in_sync
         return is_complete and self._detector.get_health(replica.worker_id) == Health.HEALTHY
 
     def has_exclusive_kv(self, replica: Replica) -> bool:
-        """Return whether the shard's other serving replicas lack more than its latest KV."""
-        serving = self.list_serving_replicas(replica.slot.shard)
-        other_ids = [other.replica_id for other in serving if other is not replica]
-        lengths = self._inventory.get_lengths(replica.replica_id)
-        exclusive_count = (lengths - self._inventory.merge_lengths(other_ids)).clip(0).sum()
-        limit = MAX_IN_SYNC_LAG_TOKENS + lengths.sum() // 100
-        return bool(exclusive_count > limit)
+        """Return whether the shard's other usable replicas lack more than its latest KV."""
+        live = self.list_live_replicas(replica.shard)
+        return self._lacks_kv([r for r in live if r.has_weights and r is not replica], [replica])
+
+    def has_most_kv(self, replica: Replica) -> bool:
+        """Return whether it lacks little of what any replica has, in memory or on disk."""
+        return not self._lacks_kv([replica], self.list_live_replicas(replica.shard))
+
+    def _lacks_kv(self, replicas: list[Replica], holders: list[Replica]) -> bool:
+        lengths = self._inventory.merge_lengths(item.replica_id for item in replicas)
+        held_lengths = self._inventory.merge_lengths(item.replica_id for item in holders)
+        missing_count = np.maximum(held_lengths - lengths, 0).sum()
+        return bool(missing_count > MAX_IN_SYNC_LAG_TOKENS + held_lengths.sum() // 100)
 
     def build_router(self) -> Router:
         stages = [
@@ -146,4 +168,4 @@ class ReplicaTable:
         cost = HEALTH_COSTS[self._detector.get_health(replica.worker_id)]
         if replica.is_draining:
             cost += DRAINING_COST
-        return Candidate(replica.replica_id, replica.slot.replica_index, cost)
+        return Candidate(replica.replica_id, replica.replica_index, cost)

@@ -3,12 +3,11 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from splitserve.placement.topology import ReplicaId
 from splitserve.protocol.scheduler import GroupStatus, Health, ReplicaStatus
 from splitserve.protocol.session import WorkerState
 from splitserve.scheduler.cursors import CursorTable
 from splitserve.scheduler.health.failure_detector import FailureDetector, Link
-from splitserve.scheduler.replicas import Replica, ReplicaState, ReplicaTable
+from splitserve.scheduler.replicas import Replica, ReplicaTable
 from splitserve.scheduler.workers import WorkerTable
 
 
@@ -24,16 +23,15 @@ class StatusBuilder:
     def build_status(
         self, membership_version: int, outage: str | None, counters: Mapping[str, int]
     ) -> GroupStatus:
-        replica_ids = {replica.replica_id for replica in self.replicas.list_replicas()}
-        for worker_id in self.workers.disconnection_reasons:  # It may never have connected.
-            replica_ids.update(role.replica_id for role in self.workers.list_roles(worker_id))
+        # A disconnected worker may never have connected, and then has no replicas.
+        worker_ids = {*self.replicas.list_worker_ids(), *self.workers.disconnection_reasons}
         prefilling = [cursor for cursor in self.cursors.list_cursors() if cursor.is_prefilling]
         statistics = self.workers.statistics.values()
         return GroupStatus(
             membership_version,
             outage,
             self._list_degradations(),
-            {replica_id: self._describe_replica(replica_id) for replica_id in sorted(replica_ids)},
+            {worker_id: self._describe_member(worker_id) for worker_id in sorted(worker_ids)},
             dict(counters),
             prefill_token_count=sum(cursor.pending_count for cursor in prefilling),
             step_count=sum(worker.step_count for worker in statistics),
@@ -55,35 +53,34 @@ class StatusBuilder:
             degradations.append(f"{self.describe_link(link)} {state.reason}")
         return degradations
 
-    def _describe_replica(self, replica_id: ReplicaId) -> ReplicaStatus:
-        worker_id = replica_id.worker_id
+    def _describe_member(self, worker_id: int) -> ReplicaStatus:
         status = ReplicaStatus(health=self.detector.get_health(worker_id))
         if reason := self.workers.disconnection_reasons.get(worker_id):
             status.state, status.detail = "down", reason
             status.is_reachable = False
-        replica = self.replicas.find_replica(replica_id)
-        if replica is None:
+        replicas = self.replicas.list_hosted_replicas(worker_id)
+        if not replicas:
             return status
+        has_inventory = self.replicas.has_inventory(worker_id)
         if self.workers.is_connected(worker_id):
-            status.state, status.detail = self._describe_state(replica)
-            status.is_reachable = self.detector.is_reachable(
-                worker_id, has_inventory=replica.has_inventory
-            )
-        status.lag_tokens = replica.lag_tokens
-        status.is_serving = replica in self.replicas.list_serving_replicas(replica.slot.shard)
-        status.is_in_sync = self.replicas.can_take_over(replica)
-        status.is_used = self.cursors.is_replica_used(replica_id)
+            status.state, status.detail = self._describe_state(worker_id, replicas)
+            status.is_reachable = self.detector.is_reachable(worker_id, has_inventory=has_inventory)
+        status.lag_tokens = max(replica.lag_tokens for replica in replicas)
+        is_live = has_inventory and status.health < Health.DOWN
+        status.is_serving = is_live and all(replica.has_weights for replica in replicas)
+        status.is_in_sync = all(map(self.replicas.can_take_over, replicas))
+        status.is_used = self.cursors.is_worker_used(worker_id)
         if status.health == Health.DOWN:
-            status.has_exclusive_kv = self.replicas.has_exclusive_kv(replica)
+            status.has_exclusive_kv = any(map(self.replicas.has_exclusive_kv, replicas))
         return status
 
-    def _describe_state(self, replica: Replica) -> tuple[WorkerState, str]:
-        state = self.detector.get_health_state(replica.worker_id)
+    def _describe_state(self, worker_id: int, replicas: list[Replica]) -> tuple[WorkerState, str]:
+        state = self.detector.get_health_state(worker_id)
         if state.health == Health.DOWN:
             return "down", f"it {state.reason}"
         # A download saturates the worker's link, so its replies are often late.
-        if not replica.has_weights:
+        if not all(replica.has_weights for replica in replicas):
             return "loading", ""
         if state.health != Health.HEALTHY:
             return "suspect", f"it {state.reason}"
-        return "healthy" if replica.state is ReplicaState.IN_SYNC else "restoring", ""
+        return "healthy" if all(replica.is_in_sync for replica in replicas) else "restoring", ""

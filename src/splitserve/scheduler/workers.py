@@ -2,7 +2,6 @@
 
 from typing import NamedTuple
 
-from splitserve.placement.topology import ReplicaId
 from splitserve.protocol.scheduler import UpdateReplica
 from splitserve.protocol.worker import ControlMessage, Report
 from splitserve.rpc.frame import Envelope
@@ -26,8 +25,7 @@ class WorkerTable:
         self.disconnection_reasons: dict[int, str] = {}
         self.statistics: dict[int, WorkerStatistics] = {}
         self._effects = effects
-        self._members: dict[int, UpdateReplica] = {}  # The latest update of any of its replicas.
-        self._roles: dict[int, dict[ReplicaId, UpdateReplica]] = {}
+        self._members: dict[int, UpdateReplica] = {}  # The latest update of each.
         self._connected_ids: dict[int, None] = {}
         self._defective_incarnations: set[int] = set()
 
@@ -38,9 +36,12 @@ class WorkerTable:
         member = self._members.get(worker_id)
         return member.attachment.incarnation if member else None
 
-    def list_roles(self, worker_id: int) -> list[UpdateReplica]:
-        """Return the latest update of each replica that the worker hosts."""
-        return list(self._roles[worker_id].values())
+    def get_role(self, worker_id: int) -> UpdateReplica:
+        return self._members[worker_id]
+
+    def list_roles(self) -> list[UpdateReplica]:
+        """Return the latest update of each member, in slot order."""
+        return sorted(self._members.values(), key=lambda role: (role.slot, role.worker_id))
 
     def is_connected(self, worker_id: int) -> bool:
         return worker_id in self._connected_ids
@@ -68,7 +69,6 @@ class WorkerTable:
         worker_id = role.worker_id
         previous = self._members.get(worker_id)
         self._members[worker_id] = role
-        self._roles.setdefault(worker_id, {})[role.replica_id] = role
         self.epoch = max(self.epoch, role.configuration.epoch)
         if previous is None:
             self._effects.append(ConnectWorker(worker_id, role.address, role.attachment))
@@ -87,7 +87,6 @@ class WorkerTable:
         if is_fenced:
             self.statistics.pop(worker_id, None)
         if self._members.pop(worker_id, None):
-            del self._roles[worker_id]
             self._effects.append(ReleaseWorker(worker_id))
 
     # Connections

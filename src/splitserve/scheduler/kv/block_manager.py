@@ -3,6 +3,7 @@
 import logging
 from collections import OrderedDict
 from collections.abc import Iterable
+from itertools import takewhile
 
 from splitserve.protocol.worker import NO_BLOCK, BlockCopy, BlockHeader
 from splitserve.scheduler.kv.identity import GenerationCounter, hash_content, hash_inputs
@@ -18,6 +19,9 @@ class BlockManager:
 
     Any step may therefore run late or twice: it can only write the KV that belongs there.
     A sequence reserves blocks up to its maximum length, so it is never preempted.
+
+    While a worker has a smaller pool, the blocks beyond it are excess blocks. A sequence copies
+    them instead of sharing them, so they fall out of use without a recomputation.
     """
 
     def __init__(
@@ -33,37 +37,63 @@ class BlockManager:
         self._cached: OrderedDict[Block, None] = OrderedDict()
         self._blocks_by_tag: dict[int, list[Block]] = {}
         self._reserved_count = 0
+        self.block_limit = len(inventory.generations)
+        self._excess_indices: list[int] = []  # The free ones from `block_limit` on.
+        self._excess_blocks: dict[Block, None] = {}
         self._erased_blocks: list[tuple[int, int]] = []
 
     @property
     def available_count(self) -> int:
-        return len(self._free_indices) + len(self._cached) - self._reserved_count
+        cached_count = len(self._cached) - len(self.list_idle_excess_blocks())
+        return max(len(self._free_indices) + cached_count - self._reserved_count, 0)
+
+    def set_block_limit(self, limit: int) -> None:
+        """Give new sequences only blocks with an index below `limit`."""
+        if limit != self.block_limit:
+            self.block_limit = limit
+            indices = self._excess_indices + self._free_indices
+            self._free_indices = [index for index in indices if index < limit]
+            self._excess_indices = [index for index in indices if index >= limit]
+            self._excess_blocks = {b: None for b in self.list_blocks() if b.header.block >= limit}
+
+    def list_idle_excess_blocks(self) -> list[Block]:
+        return [block for block in self._excess_blocks if not block.reference_count]
+
+    def release_excess_blocks(self, match: PrefixMatch) -> None:
+        """Invalidate the blocks that `allocate_sequence` has replaced with copies."""
+        self.invalidate_blocks(match.shared_blocks[len(self._list_shareable_blocks(match)) :])
 
     def list_cached_blocks(self) -> Iterable[Block]:
         """Return the unreferenced blocks, most recently used first and parents before children."""
         return reversed(self._cached)
 
     def can_allocate(self, sequence: Sequence, match: PrefixMatch) -> bool:
-        in_use_count = sum(block.reference_count > 0 for block in match.shared_blocks)
+        in_use_count = sum(
+            block.reference_count > 0 for block in self._list_shareable_blocks(match)
+        )
         return sequence.count_max_blocks(self._block_size) - in_use_count <= self.available_count
 
-    def allocate_sequence(self, sequence: Sequence, match: PrefixMatch) -> BlockCopy | None:
-        """Give `sequence` blocks for its tokens. Return the copy that the workers must make."""
-        source = match.partial_block
-        if source:
-            self._touch_chain(source)
-        self._acquire_blocks(match.shared_blocks)
-        sequence.blocks = list(match.shared_blocks)
+    def allocate_sequence(self, sequence: Sequence, match: PrefixMatch) -> list[BlockCopy]:
+        """Give `sequence` blocks for its tokens. Return the copies that the workers must make."""
+        shared_blocks = self._list_shareable_blocks(match)
+        sources = match.shared_blocks[len(shared_blocks) :]
+        if match.partial_block:
+            sources.append(match.partial_block)
+        if sources:
+            self._touch_chain(sources[-1])
+        self._acquire_blocks(shared_blocks)
+        sequence.blocks = list(shared_blocks)
         self._reserved_count += sequence.count_max_blocks(self._block_size) - len(sequence.blocks)
         while len(sequence.blocks) * self._block_size < len(sequence.tokens):
             self._append_block(sequence)
-        if source is None:
-            return None
-        index, generation = source.header.block, source.header.generation
-        if self._inventory.generations[index] != generation:
-            return None  # The pool is so full that the allocation evicted the source.
-        target = sequence.blocks[len(match.shared_blocks)]
-        return BlockCopy(index, generation, match.length % self._block_size, target.header)
+        copies = []
+        for depth, source in enumerate(sources, len(shared_blocks)):
+            index, generation = source.header.block, source.header.generation
+            token_count = min(match.length - depth * self._block_size, self._block_size)
+            if self._inventory.generations[index] == generation:  # A full pool may have evicted it.
+                target = sequence.blocks[depth].header
+                copies.append(BlockCopy(index, generation, token_count, target))
+        return copies
 
     def extend_sequence(self, sequence: Sequence) -> None:
         """Assign a block position to the token that was just appended to `sequence`."""
@@ -128,6 +158,7 @@ class BlockManager:
                 self._inventory.reset_block(header.block, 0)
         used_indices = {block.header.block for block in adopted.values()}
         self._free_indices = [index for index in self._free_indices if index not in used_indices]
+        self._excess_indices = [i for i in self._excess_indices if i not in used_indices]
         # Generations grow with time, so a block was last used when its newest descendant was made.
         last_uses = {block: generation for generation, block in adopted.items()}
         for block in reversed(adopted.values()):
@@ -172,12 +203,16 @@ class BlockManager:
             sequence.inputs_digest = hash_inputs(self._model_fingerprint, sequence)
         return hash_content(sequence.inputs_digest, ancestors)
 
+    def _list_shareable_blocks(self, match: PrefixMatch) -> list[Block]:
+        return list(takewhile(lambda block: block not in self._excess_blocks, match.shared_blocks))
+
     def _append_block(self, sequence: Sequence) -> None:
-        if not self._free_indices:
+        while not self._free_indices and self._cached:
             self._free_block(next(iter(self._cached)))
         parent = sequence.blocks[-1] if sequence.blocks else None
         header = BlockHeader(
-            block=self._free_indices.pop(),
+            # A reservation from before `block_limit` fell may need an excess block.
+            block=(self._free_indices or self._excess_indices).pop(),
             generation=self.generations.allocate_generation(),
             parent=parent.header.block if parent else NO_BLOCK,
             parent_generation=parent.header.generation if parent else 0,
@@ -193,6 +228,8 @@ class BlockManager:
 
     def _create_block(self, header: BlockHeader, parent: Block | None) -> Block:
         block = Block(header, parent)
+        if header.block >= self.block_limit:
+            self._excess_blocks[block] = None
         self._blocks_by_tag.setdefault(header.tag, []).append(block)
         if parent:
             parent.child_count += 1
@@ -239,5 +276,9 @@ class BlockManager:
             block.parent.child_count -= 1
         if block.is_erased:
             self._erased_blocks.append((block.header.block, block.header.generation))
-        self._free_indices.append(block.header.block)
+        if block in self._excess_blocks:
+            del self._excess_blocks[block]
+            self._excess_indices.append(block.header.block)
+        else:
+            self._free_indices.append(block.header.block)
         self._inventory.reset_block(block.header.block, 0)

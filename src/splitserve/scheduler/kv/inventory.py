@@ -22,26 +22,32 @@ class KvInventory:
         self.generations = np.zeros(block_count, np.int64)
         self._rows: dict[ReplicaId, int] = {}
         self._lengths = np.zeros((0, block_count), np.int16)
-        self._held_generations = np.zeros((0, block_count), np.int64)
+        self._shards: dict[int, list[int]] = {}  # These two are by worker id.
+        self._held_generations: dict[int, NDArray[np.int64]] = {}
         self._unapplied_segments: defaultdict[Route, list[bytes]] = defaultdict(list)
 
-    def reset_replica(self, replica_id: ReplicaId) -> None:
-        """Give a replica an empty row."""
+    def set_shards(self, worker_id: int, shards: Iterable[int]) -> None:
+        """Give a worker one row for each of `shards`. New rows are empty."""
+        shards = sorted(shards)
+        if shards == self._shards.get(worker_id, []):
+            return
         self._flush_steps()
-        if replica_id not in self._rows:
-            self._rows[replica_id] = len(self._rows)
-            self._lengths = np.pad(self._lengths, ((0, 1), (0, 0)))
-            self._held_generations = np.pad(self._held_generations, ((0, 1), (0, 0)))
-        row = self._rows[replica_id]
-        self._lengths[row] = 0
-        self._held_generations[row] = 0
+        self._shards[worker_id] = shards
+        self._held_generations.setdefault(worker_id, np.zeros_like(self.generations))
+        if not shards:
+            del self._shards[worker_id], self._held_generations[worker_id]
+        replica_ids = [item for other in self._shards for item in self._list_replica_ids(other)]
+        lengths = np.zeros((len(replica_ids), len(self.generations)), np.int16)
+        for row, replica_id in enumerate(replica_ids):
+            if replica_id in self._rows:
+                lengths[row] = self._lengths[self._rows[replica_id]]
+        self._rows = {replica_id: row for row, replica_id in enumerate(replica_ids)}
+        self._lengths = lengths
 
-    def remove_replica(self, replica_id: ReplicaId) -> None:
+    def reset_worker(self, worker_id: int) -> None:
         self._flush_steps()
-        row = self._rows.pop(replica_id)
-        self._rows = {other: index for index, other in enumerate(self._rows)}
-        self._lengths = np.delete(self._lengths, row, axis=0)
-        self._held_generations = np.delete(self._held_generations, row, axis=0)
+        self._lengths[self._get_rows(self._list_replica_ids(worker_id))] = 0
+        self._held_generations[worker_id][:] = 0
 
     def reset_block(self, block: int, generation: int) -> None:
         self.generations[block] = generation
@@ -72,9 +78,9 @@ class KvInventory:
         counts = lengths[:, 0] + (lengths[:, 1:] * follows_full_blocks).sum(axis=1)
         return dict(zip(self._rows, counts.tolist(), strict=True))
 
-    def plan_drops(self, replica_id: ReplicaId, next_generation: int) -> list[DropBlocks]:
-        """Return the commands that erase what a replica holds and no sequence can use."""
-        held = self._held_generations[self._rows[replica_id]]
+    def plan_drops(self, worker_id: int, next_generation: int) -> list[DropBlocks]:
+        """Return the commands that erase what a worker holds and no sequence can use."""
+        held = self._held_generations[worker_id]
         blocks = np.flatnonzero((held != self.generations) & (held != 0))
         drops: defaultdict[bool, list[tuple[int, int]]] = defaultdict(list)
         for block, generation in zip(blocks.tolist(), held[blocks].tolist(), strict=True):
@@ -82,11 +88,13 @@ class KvInventory:
             drops[generation < current_generation].append((block, generation))
         return [DropBlocks(pairs, is_final) for is_final, pairs in drops.items()]
 
-    def apply_states(self, replica_id: ReplicaId, block_states: bytes) -> None:
+    def apply_states(self, worker_id: int, block_states: bytes) -> None:
+        self._flush_steps()
         states = np.frombuffer(block_states, BLOCK_STATE)
         is_current = states["generation"] == self.generations[states["block"]]
-        self.get_lengths(replica_id)[states["block"]] = states["valid_length"] * is_current
-        self._held_generations[self._rows[replica_id], states["block"]] = states["generation"]
+        rows = np.array(self._get_rows(self._list_replica_ids(worker_id)))
+        self._lengths[rows[:, None], states["block"]] = states["valid_length"] * is_current
+        self._held_generations[worker_id][states["block"]] = states["generation"]
 
     def record_step(self, route: Route, segments: bytes) -> None:
         """Record the KV of a finished step. It is applied lazily, to not delay the next step."""
@@ -106,6 +114,9 @@ class KvInventory:
             ends = segments["position"] % self.block_size + segments["row_count"]
             cells = np.array(self._get_rows(route))[:, None], segments["block"]
             np.maximum.at(self._lengths, cells, (is_current * ends).astype(np.int16))
+
+    def _list_replica_ids(self, worker_id: int) -> list[ReplicaId]:
+        return [ReplicaId(worker_id, shard) for shard in self._shards[worker_id]]
 
     def _get_rows(self, replica_ids: Iterable[ReplicaId]) -> list[int]:
         return [self._rows[replica_id] for replica_id in replica_ids]

@@ -65,7 +65,7 @@ class KvManager:
         match = self.blocks.index.match_prefix(sequence) if uses_cache else PrefixMatch([], None, 0)
         if not self.blocks.can_allocate(sequence, match):
             return None
-        if copy := self.blocks.allocate_sequence(sequence, match):
+        for copy in self.blocks.allocate_sequence(sequence, match):
             self._unsent_copies.append(copy)
             connected_ids = [
                 replica.replica_id
@@ -73,6 +73,7 @@ class KvManager:
                 if self._workers.is_connected(replica.worker_id)
             ]
             self._inventory.apply_copy(connected_ids, copy)
+        self.blocks.release_excess_blocks(match)
         return match.length
 
     def record_step(self, route: Route, segments: bytes) -> None:
@@ -91,7 +92,7 @@ class KvManager:
             message, self._unsent_copies = CopyBlocks(self._unsent_copies), []
             for worker_id in self._workers.list_connected_ids():
                 # Before its inventory has arrived, a replica's source blocks are unchecked.
-                if all(r.has_inventory for r in self._replicas.list_hosted_replicas(worker_id)):
+                if self._replicas.has_inventory(worker_id):
                     self._workers.send_message(worker_id, message)
         # Also to the workers that lack these blocks, because their KV may still be in transit.
         if erased_blocks := self.blocks.pop_erased_blocks():
@@ -103,17 +104,15 @@ class KvManager:
             self._generations.exclude_generation(header.generation)
         if self._block_scan:
             self._block_scan.add_headers(headers)
+        self._inventory.reset_worker(worker_id)
         for replica in self._replicas.list_hosted_replicas(worker_id):
-            self._inventory.reset_replica(replica.replica_id)
             replica.record_inventory()
 
     def apply_block_states(self, worker_id: int, block_states: bytes) -> None:
         """Update the inventory, and have the worker erase the blocks that no sequence can use."""
-        for replica in self._replicas.list_hosted_replicas(worker_id):
-            self._inventory.apply_states(replica.replica_id, block_states)
-            if self.is_recovering:
-                continue
-            # Repeated until the worker reports the erasure, so a lost command leaves no data.
-            next_generation = self._generations.next_generation
-            for drop in self._inventory.plan_drops(replica.replica_id, next_generation):
-                self._workers.send_message(worker_id, drop)
+        self._inventory.apply_states(worker_id, block_states)
+        if self.is_recovering:
+            return
+        # Repeated until the worker reports the erasure, so a lost command leaves no data.
+        for drop in self._inventory.plan_drops(worker_id, self._generations.next_generation):
+            self._workers.send_message(worker_id, drop)

@@ -1,9 +1,12 @@
 """Finds the KV that a replica missed, and has it fetch that from another replica of its shard."""
 
-from collections.abc import Iterable, Iterator, Sequence
-from itertools import islice
+import logging
+from collections.abc import Callable, Iterator, Sequence
+from functools import cache
+from itertools import groupby
 
 import numpy as np
+from numpy.typing import NDArray
 
 from splitserve.placement.replication import ReplicationPolicy
 from splitserve.placement.topology import ReplicaId
@@ -13,8 +16,10 @@ from splitserve.scheduler.health.failure_detector import POLL_INTERVAL_S
 from splitserve.scheduler.interface import SendToWorker
 from splitserve.scheduler.kv.block_manager import BlockManager
 from splitserve.scheduler.kv.inventory import KvInventory
-from splitserve.scheduler.replicas import ReplicaTable
+from splitserve.scheduler.replicas import Replica, ReplicaTable
 from splitserve.scheduler.sequence import Block
+
+logger = logging.getLogger(__name__)
 
 SCAN_INTERVAL_S = 2.5 * POLL_INTERVAL_S
 MAX_FETCH_BLOCKS = 512
@@ -30,41 +35,38 @@ class ShardCatchUp:
     def __init__(self, inventory: KvInventory) -> None:
         self._inventory = inventory
         self._sources: Sequence[ReplicaId] = ()
+        self._live_ids: set[ReplicaId] = set()
         self._generations = inventory.generations.copy()
         self._held_lengths = self._target_lengths = inventory.merge_lengths(())
 
-    def update_targets(self, sources: Sequence[ReplicaId], exempt_blocks: list[int]) -> None:
+    def update_targets(self, live_replicas: Sequence[Replica], exempt_blocks: list[int]) -> None:
+        sources = [replica.replica_id for replica in live_replicas if replica.is_loaded]
         held_lengths = self._inventory.merge_lengths(sources)
         is_unchanged = self._generations == self._inventory.generations
-        stable_lengths = np.minimum(held_lengths, self._held_lengths) * is_unchanged
+        self._target_lengths = np.minimum(held_lengths, self._held_lengths) * is_unchanged
         # What a source brings when it joins was never in the live stream.
-        joined_lengths = self._inventory.merge_lengths(set(sources) - set(self._sources))
-        self._target_lengths = np.maximum(stable_lengths, joined_lengths)
+        if joined_ids := set(sources) - self._live_ids:
+            joined_lengths = self._inventory.merge_lengths(joined_ids)
+            self._target_lengths = np.maximum(self._target_lengths, joined_lengths)
         self._target_lengths[exempt_blocks] = 0
         self._held_lengths = held_lengths
         self._generations = self._inventory.generations.copy()
         self._sources = sources
+        self._live_ids = {replica.replica_id for replica in live_replicas}
 
     def count_missed_tokens(self, replica_id: ReplicaId) -> int:
-        return int((self._target_lengths - self._inventory.get_lengths(replica_id)).clip(0).sum())
+        lengths = self._inventory.get_lengths(replica_id)
+        return int(np.maximum(self._target_lengths - lengths, 0).sum())
 
-    def plan_fetch(self, replica_id: ReplicaId, blocks_by_priority: Iterable[Block]) -> FetchBlocks:
-        """Return the next blocks for a replica that lags, from the source that has the most."""
+    def find_source(self, replica_id: ReplicaId) -> tuple[int, NDArray[np.bool_]]:
+        """Return the worker that has the most of a replica's missed blocks, and a mask of those."""
         lengths = self._inventory.get_lengths(replica_id)
         is_missed = self._target_lengths > lengths
-        available_blocks = {
-            source: np.flatnonzero(is_missed & (self._inventory.get_lengths(source) > lengths))
+        offers = [
+            (source.worker_id, is_missed & (self._inventory.get_lengths(source) > lengths))
             for source in self._sources
-        }
-        source = max(available_blocks, key=lambda source: len(available_blocks[source]))
-        remaining = dict.fromkeys(available_blocks[source].tolist(), True)
-        block_count = min(len(remaining), MAX_FETCH_BLOCKS)
-        blocks = (
-            (block.header.block, block.header.generation)
-            for block in blocks_by_priority
-            if remaining.pop(block.header.block, False)  # Sequences may share a block.
-        )
-        return FetchBlocks(source.worker_id, list(islice(blocks, block_count)))
+        ]
+        return max(offers, key=lambda offer: np.count_nonzero(offer[1]))
 
 
 class KvRepair:
@@ -73,40 +75,81 @@ class KvRepair:
     def __init__(
         self,
         policy: ReplicationPolicy,
-        shard_count: int,
+        layer_ranges: Sequence[tuple[int, int]],
         inventory: KvInventory,
         blocks: BlockManager,
         replicas: ReplicaTable,
         cursors: CursorTable,
     ) -> None:
         self._policy = policy
+        self._inventory = inventory
         self._blocks = blocks
         self._replicas = replicas
         self._cursors = cursors
-        self._catch_ups = [ShardCatchUp(inventory) for _ in range(shard_count)]
+        self._catch_ups = [ShardCatchUp(inventory) for _ in layer_ranges]
+        self._layer_ranges = layer_ranges
 
     def scan_replicas(self) -> list[SendToWorker]:
         """Record each replica's lag, and return the `FetchBlocks` for those that have any."""
         if self._policy.repairs_kv:  # Otherwise the targets stay 0, and no replica lags.
             self._update_targets()
+        list_blocks = cache(self._list_blocks_by_priority)
         fetches = []
-        for replica in self._replicas.list_replicas():
-            if not replica.has_inventory:
-                continue
-            catch_up = self._catch_ups[replica.slot.shard]
-            replica.record_lag(catch_up.count_missed_tokens(replica.replica_id))
-            if replica.lag_tokens and not self._replicas.is_down(replica):
-                blocks = self._iterate_blocks_by_priority(replica.slot.replica_index)
-                fetch = catch_up.plan_fetch(replica.replica_id, blocks)
-                fetches.append(SendToWorker(replica.worker_id, fetch))
+        for worker_id in filter(self._replicas.has_inventory, self._replicas.list_worker_ids()):
+            replicas = self._replicas.list_hosted_replicas(worker_id)
+            self._record_lag(replicas)
+            lagging = [r for r in replicas if r.lag_tokens and not self._replicas.is_down(r)]
+            fetches += [
+                SendToWorker(worker_id, f) for f in self._plan_fetches(lagging, list_blocks)
+            ]
         return fetches
 
+    def _record_lag(self, replicas: list[Replica]) -> None:
+        was_in_sync = all(replica.is_in_sync for replica in replicas)
+        for replica in replicas:
+            # KV that only a replica on disk has cannot be fetched, so it is no lag.
+            has_most_kv = (
+                replica.is_in_sync
+                or not self._policy.repairs_kv
+                or all(
+                    other.is_loaded for other in self._replicas.list_live_replicas(replica.shard)
+                )
+                or self._replicas.has_most_kv(replica)
+            )
+            lag_tokens = self._catch_ups[replica.shard].count_missed_tokens(replica.replica_id)
+            replica.record_lag(lag_tokens, has_most_kv=has_most_kv)
+        if was_in_sync != all(replica.is_in_sync for replica in replicas):
+            verb = "lags behind" if was_in_sync else "has caught up with"
+            logger.info("%s %s the KV of its layers", replicas[0].worker_name, verb)
+
+    def _plan_fetches(
+        self, replicas: list[Replica], list_blocks: Callable[[int], NDArray[np.intp]]
+    ) -> Iterator[FetchBlocks]:
+        """Yield one command for each run of a worker's consecutive shards with the same source."""
+        offers = {r.shard: self._catch_ups[r.shard].find_source(r.replica_id) for r in replicas}
+        run_keys = {shard: (offers[shard][0], shard - i) for i, shard in enumerate(sorted(offers))}
+        for (source, _), run in groupby(run_keys, key=run_keys.__getitem__):
+            shards = list(run)
+            is_offered = np.logical_or.reduce([offers[shard][1] for shard in shards])
+            indices = list_blocks(replicas[0].replica_index)
+            indices = indices[is_offered[indices]][:MAX_FETCH_BLOCKS]
+            generations = self._inventory.generations[indices]
+            blocks = list(zip(indices.tolist(), generations.tolist(), strict=True))
+            yield FetchBlocks(source, blocks)
+
     def _update_targets(self) -> None:
-        # Mirrored routes drift apart during a long prompt, and each is to compute its own KV.
-        exempt_blocks = self._list_prefilling_blocks() if self._policy.is_mirrored else []
+        exempt_blocks = [block.header.block for block in self._blocks.list_idle_excess_blocks()]
+        if self._policy.is_mirrored:
+            # Mirrored routes drift apart during a long prompt, and each is to compute its own KV.
+            exempt_blocks += self._list_prefilling_blocks()
         for shard, catch_up in enumerate(self._catch_ups):
-            sources = [replica.replica_id for replica in self._replicas.list_kv_sources(shard)]
-            catch_up.update_targets(sources, exempt_blocks)
+            catch_up.update_targets(self._replicas.list_live_replicas(shard), exempt_blocks)
+
+    def _list_blocks_by_priority(self, replica_index: int) -> NDArray[np.intp]:
+        blocks = self._iterate_blocks_by_priority(replica_index)
+        indices = np.array(list(dict.fromkeys(block.header.block for block in blocks)), np.intp)
+        # A worker with a smaller pool skips the excess blocks, so they must not fill its queue.
+        return indices[np.argsort(indices >= self._blocks.block_limit, kind="stable")]
 
     def _list_prefilling_blocks(self) -> list[int]:
         cursors = [cursor for cursor in self._cursors.list_cursors() if cursor.is_prefilling]

@@ -1,0 +1,101 @@
+"""Changes a ring's layout when a worker is added, or is gone for good.
+
+A failure alone changes no layout: the scheduler promotes the backups that exist. A new layout only
+adds replicas at first, and the old ones are dropped once the new ones are in sync.
+"""
+
+import logging
+from collections.abc import Sequence
+from itertools import count
+
+from msgspec.structs import replace
+
+from splitserve.clock import Clock
+from splitserve.membership.cluster_state import ClusterRecord, RingLayout
+from splitserve.membership.group import Group
+from splitserve.membership.timeouts import MembershipTimeouts
+from splitserve.membership.worker import Worker
+from splitserve.placement.failure_domains import has_separate_neighbours
+from splitserve.placement.layout import Assignment
+from splitserve.placement.resources import WorkerSpec
+from splitserve.placement.ring import plan_ring
+
+logger = logging.getLogger(__name__)
+
+
+class RingPlanner:
+    """Decides the next layout of each ring. `Membership` stores it, and fills its vacant slots."""
+
+    def __init__(self, record: ClusterRecord, timeouts: MembershipTimeouts, clock: Clock) -> None:
+        self._record = record
+        self._timeouts = timeouts
+        self._clock = clock
+        self._complete_at: dict[int, float] = {}  # By group: when every slot last had a member.
+        self._impossible: set[tuple[WorkerSpec, ...]] = set()  # Planning takes tens of ms.
+
+    def plan_next_layout(self, group: Group, spares: Sequence[Worker]) -> RingLayout | None:
+        """Return the layout that `group` should change to now, if any."""
+        layout, now = self._record.layouts[group.index], self._clock.now
+        workers = {replica.slot.shard: replica.worker for replica in group.replicas.values()}
+        specs = {position: worker.spec for position, worker in workers.items()}
+        if workers.keys() == layout.keys():
+            self._complete_at[group.index] = now
+        if not group.is_settled or len(workers) < len(group.replicas):
+            return None
+        if workers.keys() != layout.keys():
+            vacant_s = now - self._complete_at.get(group.index, 0.0)
+            is_permanent = vacant_s > self._timeouts.permanent_loss_s
+            return self._plan_layout(layout, specs) if is_permanent else None
+        if not all(assignment.served for assignment in layout.values()):
+            return self._plan_layout(layout, specs)
+        if len(layout) < self._record.ring_size and (
+            grown := self._add_slot(layout, specs, spares)
+        ):
+            return grown
+        if any(assignment.retiring for assignment in layout.values()):
+            return {position: replace(item, retiring=()) for position, item in layout.items()}
+        return None
+
+    def _add_slot(
+        self, layout: RingLayout, specs: dict[int, WorkerSpec], spares: Sequence[Worker]
+    ) -> RingLayout | None:
+        """Add a slot that serves nothing yet.
+
+        The other workers get their new replicas only when it is in sync. Until then, they may need
+        all of their memory for a failover.
+        """
+        position = next(index for index in count() if index not in layout)
+        for spare in spares:
+            if planned := self._plan_layout(layout, specs | {position: spare.spec}):
+                final = planned[position]
+                return layout | {position: replace(final, served=(), backups=final.shards)}
+        return None
+
+    def _plan_layout(self, layout: RingLayout, specs: dict[int, WorkerSpec]) -> RingLayout | None:
+        positions = sorted(specs)
+        workers = tuple(specs[position] for position in positions)
+        if workers in self._impossible:
+            return None
+        previous = {
+            i: layout[position] for i, position in enumerate(positions) if position in layout
+        }
+        serving = {index: item for index, item in previous.items() if item.served}
+        is_safe = has_separate_neighbours(workers)
+        assignments = plan_ring(self._record.placement, workers, serving) if is_safe else None
+        if assignments is None:
+            self._impossible.add(workers)
+            logger.warning(
+                "%s cannot protect each other: %s",
+                ", ".join(worker.name for worker in workers),
+                "they lack the memory" if is_safe else "two neighbours share a failure domain",
+            )
+            return None
+        return {
+            position: _retain_replicas(assignments[index], previous.get(index))
+            for index, position in enumerate(positions)
+        }
+
+
+def _retain_replicas(assignment: Assignment, previous: Assignment | None) -> Assignment:
+    shards = previous.shards if previous else ()
+    return replace(assignment, retiring=tuple(i for i in shards if i not in assignment.shards))

@@ -1,0 +1,234 @@
+"""Lays out a group in which every worker serves, and the others can replace any one of them.
+
+Each worker has a backup of the nearer half of each neighbour's range. When a worker fails, its
+neighbours extend their ranges, and the other boundaries shift as far as memory requires.
+See journal/backup-placement.md.
+"""
+
+import statistics
+from collections.abc import Mapping, Sequence, Set
+from itertools import accumulate, islice, zip_longest
+
+from splitserve.placement.failure_domains import list_domains
+from splitserve.placement.layout import Assignment, Placement
+from splitserve.placement.resources import WorkerSpec
+from splitserve.placement.routes import Host, RoutePlanner, WorkerRoute, list_shards
+from splitserve.placement.topology import BackupLayout
+
+REROUTE_STALL_S = 0.2  # To detect a failure and repeat the lost steps.
+MAX_STALL_S = 10.0  # The promise for any one failure.
+SPEED_TOLERANCE = 1.3  # A smaller ratio to the median speed may be the noise of its measurement.
+
+
+def plan_ring(
+    placement: Placement,
+    workers: Sequence[WorkerSpec],
+    previous: Mapping[int, Assignment] | None = None,
+) -> list[Assignment] | None:
+    """Return an assignment for each of `workers`, or None if the loss of one leaves no room.
+
+    The ranges are rotated to overlap those of `previous`, which is by index in `workers`.
+    """
+    if not 2 <= len(workers) <= len(placement.layer_ranges):
+        return None
+    builder = _RingBuilder(placement, workers)
+    return builder.build_assignments(previous or {})
+
+
+def estimate_stall_s(
+    placement: Placement, assignment: Assignment, used_block_count: int, read_rate: float
+) -> float:
+    """Return the longest stall that one worker's disk causes when another worker fails."""
+    read_bytes = placement.measure_memory(assignment.promoted).get_total_bytes(used_block_count)
+    return REROUTE_STALL_S + read_bytes / read_rate
+
+
+def list_loaded_shards(placement: Placement, shards: Sequence[int], memory_limit: int) -> list[int]:
+    """Return the longest prefix of a worker's `shards` that fits in its memory."""
+    free_bytes = count_usable_memory(placement, shards, memory_limit)
+    shard_bytes = list_promotion_bytes(placement)
+    totals = accumulate(shard_bytes[shard] for shard in shards)
+    return [shard for shard, total in zip(shards, totals, strict=True) if total <= free_bytes]
+
+
+def count_usable_memory(placement: Placement, shards: Sequence[int], memory_limit: int) -> int:
+    """Return the memory that a worker has left while all of its `shards` are on disk."""
+    return memory_limit - sum(map(placement.get_tail_bytes, shards))
+
+
+def list_promotion_bytes(placement: Placement) -> list[int]:
+    """Return how much more memory each shard takes in memory than on disk."""
+    return [size - placement.get_tail_bytes(i) for i, size in enumerate(placement.required_bytes)]
+
+
+def normalize_speeds(workers: Sequence[WorkerSpec]) -> list[float]:
+    median = statistics.median_high(worker.speed for worker in workers)
+    ratios = [worker.speed / median for worker in workers]
+    return [1.0 if 1 / SPEED_TOLERANCE < ratio < SPEED_TOLERANCE else ratio for ratio in ratios]
+
+
+class _RingBuilder:
+    """Workers are identified by their index in the ring."""
+
+    def __init__(self, placement: Placement, workers: Sequence[WorkerSpec]) -> None:
+        ring = placement.topology.ring
+        self._backup_layout = ring.backup_layout if ring else BackupLayout.MIXED
+        self._placement = placement
+        self._workers = workers
+        self._indices = range(len(workers))
+        self._speeds = normalize_speeds(workers)
+        self._shard_bytes = list_promotion_bytes(placement)
+        self._layer_bytes = min(self._shard_bytes)
+        self._all_shards = frozenset(range(len(self._shard_bytes)))
+        self._served: list[list[int]] = [[] for _ in workers]
+        self._backups: list[list[int]] = [[] for _ in workers]
+
+    def build_assignments(self, previous: Mapping[int, Assignment]) -> list[Assignment] | None:
+        home_route = self._plan_home_route(previous)
+        if home_route is None or len(set(home_route)) < len(self._workers):
+            return None
+        self._assign_ranges(home_route)
+        for failed in self._indices:
+            self._extend_backups(failed)
+        if self._backup_layout is not BackupLayout.NEIGHBOURS:
+            for failed in self._indices:
+                self._scatter_backups(failed)
+        routes = [home_route]
+        for failed in self._indices:
+            route = self._create_planner(failed).plan_failover_route()
+            if route is None:
+                return None
+            routes.append(route)
+        return [self._create_assignment(index, routes) for index in self._indices]
+
+    def _create_host(self, index: int, shards: Set[int] | None = None) -> Host:
+        hosted, limit = (
+            self._served[index] + self._backups[index],
+            self._workers[index].memory_limit,
+        )
+        return Host(
+            shards or frozenset(hosted),
+            frozenset(list_loaded_shards(self._placement, hosted, limit)),
+            frozenset(self._served[index]),
+            count_usable_memory(self._placement, hosted, limit),
+            self._speeds[index],
+        )
+
+    def _list_survivors(self, failed: int) -> list[int]:
+        return [*self._indices[failed + 1 :], *self._indices[:failed]]
+
+    def _create_planner(self, failed: int, shards: Set[int] | None = None) -> RoutePlanner:
+        hosts = {index: self._create_host(index, shards) for index in self._list_survivors(failed)}
+        return RoutePlanner(self._shard_bytes, hosts)
+
+    def _plan_home_route(self, previous: Mapping[int, Assignment]) -> WorkerRoute | None:
+        # With room for one more layer, a worker can take a layer before it gives one away.
+        for reserved_bytes in (self._layer_bytes, 0):
+            hosts = {}
+            for index in self._indices:
+                host = self._create_host(index, self._all_shards)
+                hosts[index] = host._replace(memory_bytes=host.memory_bytes - reserved_bytes)
+            planner = RoutePlanner(self._shard_bytes, hosts)
+            route = planner.plan_balanced_route(start=0)
+            if route and len(set(route)) == len(hosts):
+                rotation = _find_rotation(route, previous)
+                return (planner.plan_balanced_route(rotation) if rotation else None) or route
+        return None
+
+    def _assign_ranges(self, route: WorkerRoute) -> None:
+        for index in self._indices:
+            shards = list_shards(route, index)
+            first = next(i for i, shard in enumerate(shards) if route[shard - 1] != index)
+            self._served[index] = shards[first:] + shards[:first]
+        for index in self._indices:
+            before, after = self._served[index - 1], self._served[(index + 1) % len(self._workers)]
+            halves = [after[: len(after) // 2], before[len(before) // 2 :][::-1]]
+            # Memory goes first to the half that has more left to read from the disk.
+            pairs = zip_longest(*(half[::-1] for half in halves))
+            farthest_first = [shard for pair in pairs for shard in pair if shard is not None]
+            self._backups[index] = farthest_first[::-1]
+
+    def _extend_backups(self, failed: int) -> None:
+        """Add the backups for boundaries that unequal memory shifts by more than half a range."""
+        if self._create_planner(failed).plan_balanced_route():
+            return
+        lost = self._served[failed]
+        planner = self._create_planner(failed, self._all_shards)
+        for shard, index in enumerate(planner.plan_balanced_route(lost[len(lost) // 2]) or ()):
+            self._add_backup(index, shard)
+
+    def _scatter_backups(self, failed: int) -> None:
+        """Give the middle of a worker's range to other workers than its neighbours."""
+        lost, survivors = self._served[failed], self._list_survivors(failed)
+        neighbours = [survivors[-1], survivors[0]]
+        rooms = {index: self._count_free_layers(index) for index in survivors}
+        is_mixed = self._backup_layout is BackupLayout.MIXED
+        if is_mixed and sum(rooms.values()) <= len(lost):
+            return  # No layer could move afterwards without a stall.
+        domains = list_domains(self._workers)
+        helpers = [index for index in survivors[1:-1] if domains[index] != domains[failed]]
+        counts = self._divide_shards(lost, neighbours, helpers, rooms)
+        middle = iter(lost[counts[neighbours[0]] :])
+        for index in helpers:
+            for shard in islice(middle, counts[index]):
+                self._add_backup(index, shard)
+                if not is_mixed:
+                    self._remove_backups(shard, neighbours)
+
+    def _divide_shards(
+        self, lost: list[int], neighbours: list[int], helpers: list[int], rooms: Mapping[int, int]
+    ) -> dict[int, int]:
+        """Return how many of `lost` each worker takes, with the fewest reads and then hops."""
+        loaded = {i: len(self._create_host(i).loaded_shards & set(lost)) for i in neighbours}
+        for read_count in range(len(lost) + 1):
+            counts, remaining_count = {}, len(lost)
+            for index in neighbours + sorted(helpers, key=lambda i: len(self._backups[i])):
+                counts[index] = min(
+                    loaded.get(index, 0) + read_count, rooms[index], remaining_count
+                )
+                remaining_count -= counts[index]
+            if not remaining_count:
+                break
+        counts[neighbours[0]] += remaining_count // 2  # The neighbours shift boundaries for these.
+        return counts
+
+    def _count_free_layers(self, index: int) -> int:
+        served_bytes = sum(self._shard_bytes[shard] for shard in self._served[index])
+        return (self._create_host(index).memory_bytes - served_bytes) // self._layer_bytes
+
+    def _add_backup(self, index: int, shard: int) -> None:
+        if shard not in self._served[index] and shard not in self._backups[index]:
+            self._backups[index].append(shard)
+
+    def _remove_backups(self, shard: int, indices: list[int]) -> None:
+        for index in indices:
+            self._backups[index] = [other for other in self._backups[index] if other != shard]
+
+    def _create_assignment(self, index: int, routes: list[WorkerRoute]) -> Assignment:
+        def count_bytes(shards: list[int]) -> int:
+            return sum(self._shard_bytes[shard] for shard in shards)
+
+        host = self._create_host(index)
+        loads = [list_shards(route, index) for route in routes]
+        reads = [[shard for shard in load if shard not in host.loaded_shards] for load in loads]
+        return Assignment(
+            served=tuple(self._served[index]),
+            required=self._placement.measure_memory(max(loads, key=count_bytes), host.shards),
+            backups=tuple(self._backups[index]),
+            promoted=tuple(max(reads, key=count_bytes)),
+            speed=self._speeds[index],
+        )
+
+
+def _find_rotation(route: WorkerRoute, previous: Mapping[int, Assignment]) -> int:
+    """Return the shift of `route` that moves the ranges of `previous` least."""
+
+    def sum_squared_distances(rotation: int) -> float:
+        total = 0.0
+        for index, assignment in previous.items():
+            middle = route.index(index) + route.count(index) / 2 + rotation
+            distance = (middle - assignment.served[0] - len(assignment.served) / 2) % len(route)
+            total += min(distance, len(route) - distance) ** 2
+        return total
+
+    return min(range(len(route)), key=sum_squared_distances)
