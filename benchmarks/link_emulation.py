@@ -8,8 +8,7 @@ import sys
 import time
 from collections import defaultdict
 
-from tests.cluster.network_fixture import NetworkFixture
-from tests.cluster.test_proxy import measure_transfers
+from tests.cluster.network_fixture import NetworkFixture, measure_transfers
 
 WORKER_COUNT = 12
 BYTES_PER_SECOND = 5_000_000

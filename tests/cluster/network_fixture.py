@@ -1,9 +1,12 @@
 """An emulated network whose sockets the test holds on behalf of stand-in nodes."""
 
 import contextlib
+import random
 import socket
 import subprocess
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 from splitserve.cluster.acceptor import Route
 from splitserve.cluster.network import Network
@@ -76,3 +79,15 @@ def receive_bytes(connection: socket.socket, byte_count: int) -> bytes:
         assert data, f"connection closed after {len(received)} of {byte_count} bytes"
         received += data
     return bytes(received)
+
+
+def measure_transfers(pairs, byte_count):
+    """Send `byte_count` bytes over each (sender, receiver) pair at once. Return the seconds."""
+    data = random.Random(0).randbytes(byte_count)
+    started_at = time.monotonic()
+    with ThreadPoolExecutor(2 * len(pairs)) as executor:
+        for sender, _ in pairs:
+            executor.submit(sender.sendall, data)
+        results = [executor.submit(receive_bytes, receiver, byte_count) for _, receiver in pairs]
+        assert all(result.result() == data for result in results)
+    return time.monotonic() - started_at

@@ -165,6 +165,10 @@ def test_slow_node_answers_unless_it_is_also_paused(directory):
         (("pause", None), "requires NODE"),
         (("pause", "worker-0", None, -1), "--duration must be positive"),
         (("kill", "worker-0", None, 1), "--duration does not apply"),
+        (("pause", "worker-0", None, 1, (1, 2)), "--delay-ms applies to delay"),
+        (("delay", "worker-0", None, 1, (2, 1)), "--delay-ms needs 0 <= MIN <= MAX"),
+        (("delay", "worker-0", None, 1, None, 5), "--loss-percent applies to loss"),
+        (("loss", "worker-0", None, 1, None, 100), "--loss-percent must be above 0 and below 50"),
         (("reboot", "worker-0"), "'reboot'.*action"),
     ],
 )

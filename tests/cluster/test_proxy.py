@@ -4,14 +4,14 @@ import random
 import select
 import socket
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from splitserve.cluster.link_state import Direction, LinkState
+from splitserve.cluster.packet_loss import MIN_RETRANSMISSION_TIMEOUT_S, Packet, apply_packet_loss
 from splitserve.cluster.ports import HOST
 from splitserve.cluster.socket_owner import find_inode, scan_inode
-from tests.cluster.network_fixture import NetworkFixture, receive_bytes
+from tests.cluster.network_fixture import NetworkFixture, measure_transfers, receive_bytes
 
 SILENCE_S = 0.2
 
@@ -35,18 +35,6 @@ def assert_silent(*connections):
 def assert_closed(connection):
     with contextlib.suppress(ConnectionResetError):
         assert connection.recv(1) == b""
-
-
-def measure_transfers(pairs, byte_count):
-    """Send `byte_count` bytes over each (sender, receiver) pair at once. Return the seconds."""
-    data = random.Random(0).randbytes(byte_count)
-    started_at = time.monotonic()
-    with ThreadPoolExecutor(2 * len(pairs)) as executor:
-        for sender, _ in pairs:
-            executor.submit(sender.sendall, data)
-        results = [executor.submit(receive_bytes, receiver, byte_count) for _, receiver in pairs]
-        assert all(result.result() == data for result in results)
-    return time.monotonic() - started_at
 
 
 def fill_buffers(sender):
@@ -84,6 +72,27 @@ def test_transfer_between_capped_nodes_takes_its_time_once(nodes):
     for node in (0, 1):
         nodes.network.set_link_rate(node, 8_000)
     assert 1 <= measure_transfers([pair, pair[::-1]], 1000) < 2
+
+
+def test_delay_applies_to_what_its_node_sends(nodes):
+    pair = nodes.connect_nodes(0, 1)
+    nodes.network.set_impairment(0, (300, 400), loss_percent=0)
+    assert measure_transfers([pair], 100) >= 0.3
+    nodes.network.set_impairment(0, (10_000, 10_000), loss_percent=0)
+    assert measure_transfers([pair[::-1]], 100) < 10
+
+
+def test_loss_delays_bytes_and_keeps_their_order(nodes):
+    pair = nodes.connect_nodes(0, 1)
+    nodes.network.set_impairment(0, (0, 0), loss_percent=10)
+    measure_transfers([pair], 500_000)
+    assert any(measure_transfers([pair], 100) >= MIN_RETRANSMISSION_TIMEOUT_S for _ in range(500))
+
+
+def test_later_packet_triggers_a_fast_retransmission():
+    lost, later = Packet(due_at=1.2, is_lost=True), Packet(due_at=1.01)
+    apply_packet_loss(later, [lost], 0, random.Random(0))
+    assert (lost.due_at, later.due_at) == (pytest.approx(1.012), 1.01)
 
 
 def test_small_frame_waits_behind_an_earlier_large_frame(nodes):

@@ -121,9 +121,16 @@ def run_fault(
         float | None,
         Option(metavar="SECONDS", help="End the fault after this time. Default: until heal."),
     ] = None,
+    delay_ms: Annotated[
+        tuple[float, float] | None,
+        Option(metavar="MIN MAX", help="The range for delay. Default: 20 50."),
+    ] = None,
+    loss_percent: Annotated[
+        float | None, Option(metavar="PERCENT", help="The rate for loss. Default: 20.")
+    ] = None,
 ) -> None:
     """Inject a fault into one node, or end faults with heal."""
-    inject_fault(directory, action, node, peer, duration)
+    inject_fault(directory, action, node, peer, duration, delay_ms, loss_percent)
 
 
 def _terminate_on_eof() -> None:

@@ -9,6 +9,9 @@ from typing import Any
 from splitserve.cluster.paths import ClusterPaths
 from splitserve.errors import UserError
 
+DEFAULT_DELAY_MS = (20.0, 50.0)
+DEFAULT_LOSS_PERCENT = 20.0
+
 
 class Action(StrEnum):
     KILL = "kill"
@@ -19,6 +22,8 @@ class Action(StrEnum):
     CUT_LINK = "cut-link"
     CORRUPT = "corrupt"
     SLOW = "slow"
+    DELAY = "delay"
+    LOSS = "loss"
     HEAL = "heal"
 
 
@@ -28,12 +33,21 @@ def inject_fault(
     node: str | None,
     peer: str | None = None,
     duration_s: float | None = None,
+    delay_ms: tuple[float, float] | None = None,
+    loss_percent: float | None = None,
 ) -> None:
     """Return once the fault is in effect or, with `duration_s`, once it has ended.
 
     `node` may be None only for `heal`, which then applies to every node.
     """
-    request = {"action": action, "node": node, "peer": peer, "duration_s": duration_s}
+    request = {
+        "action": action,
+        "node": node,
+        "peer": peer,
+        "duration_s": duration_s,
+        "delay_ms": delay_ms,
+        "loss_percent": loss_percent,
+    }
     if message := _send_request(directory, action, request)["error"]:
         raise UserError(message)
 

@@ -10,7 +10,7 @@ from typing import Literal, Protocol
 
 import msgspec
 
-from splitserve.cluster.faults import Action
+from splitserve.cluster.faults import DEFAULT_DELAY_MS, DEFAULT_LOSS_PERCENT, Action
 from splitserve.cluster.network import Network
 from splitserve.cluster.processes import ProcessTable
 from splitserve.errors import UserError
@@ -21,6 +21,9 @@ logger = logging.getLogger(__name__)
 # interval must be about as long as a step. See journal/link-emulation.md.
 _SLOW_RUN_S = 0.006
 _SLOW_STOP_S = 0.060
+
+_MAX_DELAY_MS = 10_000
+_MAX_LOSS_PERCENT = 50  # From here on, TCP's exponential backoff has no finite mean.
 
 _PROCESS_FAULTS = (Action.PAUSE, Action.SLOW)
 
@@ -38,6 +41,8 @@ class FaultRequest(msgspec.Struct):
     node: str | None
     peer: str | None
     duration_s: float | None
+    delay_ms: tuple[float, float] | None = None
+    loss_percent: float | None = None
 
 
 @dataclass(eq=False)
@@ -45,6 +50,8 @@ class _Fault:
     action: Action
     node: str
     peer: str | None
+    delay_ms: tuple[float, float]
+    loss_percent: float
     ended: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -93,6 +100,7 @@ class FaultInjector:
             raise UserError(f"cut-link requires a --peer other than {request.node}")
         if action != Action.CUT_LINK and request.peer is not None:
             raise UserError(f"--peer applies to cut-link, not to {action}")
+        _validate_impairment(request)
         if request.duration_s is not None:
             if action in (Action.KILL, Action.HEAL):
                 raise UserError(f"--duration does not apply to {action}")
@@ -109,9 +117,10 @@ class FaultInjector:
             elif request.action in (Action.KILL, Action.RESTART, Action.WIPE_RESTART):
                 await self._crash_node(request.action, name, request.duration_s)
             else:
-                await self._run_fault(
-                    _Fault(request.action, name, request.peer), request.duration_s
-                )
+                delay_ms = request.delay_ms or DEFAULT_DELAY_MS
+                loss_percent = request.loss_percent or DEFAULT_LOSS_PERCENT
+                fault = _Fault(request.action, name, request.peer, delay_ms, loss_percent)
+                await self._run_fault(fault, request.duration_s)
 
     async def _crash_node(self, action: Action, name: str, downtime_s: float | None) -> None:
         async with self._restart_locks[name]:
@@ -142,6 +151,8 @@ class FaultInjector:
     def _apply_change(self, fault: _Fault) -> None:
         if fault.action in _PROCESS_FAULTS:
             self._update_process(fault.node)
+        elif fault.action in (Action.DELAY, Action.LOSS):
+            self._update_impairment(fault.node)
         else:
             self._update_network()
 
@@ -167,6 +178,14 @@ class FaultInjector:
             await asyncio.sleep(_SLOW_RUN_S)
             self._processes.send_signal(name, signal.SIGSTOP)
 
+    def _update_impairment(self, name: str) -> None:
+        faults = [fault for fault in self._faults if fault.node == name]
+        delays_ms = [fault.delay_ms for fault in faults if fault.action == Action.DELAY]
+        percentages = [fault.loss_percent for fault in faults if fault.action == Action.LOSS]
+        self._network.set_impairment(
+            self._indices[name], max(delays_ms, default=(0, 0)), max(percentages, default=0)
+        )
+
     def _update_network(self) -> None:
         indices, faults = self._indices, self._faults
         self._network.set_faults(
@@ -176,3 +195,21 @@ class FaultInjector:
             },
             corrupted={indices[fault.node] for fault in faults if fault.action == Action.CORRUPT},
         )
+
+
+def _validate_impairment(request: FaultRequest) -> None:
+    if request.delay_ms is not None:
+        min_ms, max_ms = request.delay_ms
+        if request.action != Action.DELAY:
+            raise UserError(f"--delay-ms applies to delay, not to {request.action}")
+        if not 0 <= min_ms <= max_ms <= _MAX_DELAY_MS:
+            raise UserError(
+                f"--delay-ms needs 0 <= MIN <= MAX <= {_MAX_DELAY_MS}, got {min_ms:g} {max_ms:g}"
+            )
+    if (percent := request.loss_percent) is not None:
+        if request.action != Action.LOSS:
+            raise UserError(f"--loss-percent applies to loss, not to {request.action}")
+        if not 0 < percent < _MAX_LOSS_PERCENT:
+            raise UserError(
+                f"--loss-percent must be above 0 and below {_MAX_LOSS_PERCENT}, got {percent:g}"
+            )

@@ -3,10 +3,11 @@
 import fcntl
 import mmap
 import os
+import random
 from collections.abc import Collection
 from enum import IntEnum
 
-_COLUMN_COUNT = 7  # Two clocks, link rate, process group, two delays and a counter: 8 bytes each.
+_COLUMN_COUNT = 10  # Of 8 bytes per node.
 
 
 class Direction(IntEnum):
@@ -33,7 +34,11 @@ class LinkState:
         self.process_groups = memory[rows * 24 : rows * 32].cast("q")  # 0 means not running.
         self.min_delays_s = memory[rows * 32 : rows * 40].cast("d")
         self.max_delays_s = memory[rows * 40 : rows * 48].cast("d")
-        self.sent_bytes = memory[rows * 48 : flags_offset].cast("q")  # One relay writes each row.
+        self.sent_bytes = memory[rows * 48 : rows * 56].cast("q")  # One relay writes each row.
+        # The faults `delay` and `loss`, which apply to what a node sends.
+        self.min_fault_delays_s = memory[rows * 56 : rows * 64].cast("d")
+        self.max_fault_delays_s = memory[rows * 64 : rows * 72].cast("d")
+        self.loss_probabilities = memory[rows * 72 : flags_offset].cast("d")
         self.corrupt_flags = memory[flags_offset : flags_offset + rows]
         self._silence_flags = memory[flags_offset + rows :]
 
@@ -43,6 +48,11 @@ class LinkState:
     def has_silenced_link(self, node: int) -> bool:
         peers = range(self._row_count)
         return any(self.is_silenced(node, peer) or self.is_silenced(peer, node) for peer in peers)
+
+    def draw_delay(self, sender: int) -> float:
+        link_s = random.uniform(self.min_delays_s[sender], self.max_delays_s[sender])
+        fault_s = random.uniform(self.min_fault_delays_s[sender], self.max_fault_delays_s[sender])
+        return link_s + fault_s
 
     def set_faults(
         self,

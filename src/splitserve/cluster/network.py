@@ -48,6 +48,12 @@ class Network:
         self._links.min_delays_s[node] = min_ms / 1000
         self._links.max_delays_s[node] = max_ms / 1000
 
+    def set_impairment(self, node: int, delay_ms: tuple[float, float], loss_percent: float) -> None:
+        """Add a delay in the range `delay_ms`, and packet loss, to what `node` sends."""
+        self._links.min_fault_delays_s[node] = delay_ms[0] / 1000
+        self._links.max_fault_delays_s[node] = delay_ms[1] / 1000
+        self._links.loss_probabilities[node] = loss_percent / 100
+
     def set_process_group(self, node: int, process_group: int) -> None:
         """Attribute the sockets of `process_group` to `node`. Zero closes its connections."""
         self._links.process_groups[node] = process_group

@@ -1,6 +1,5 @@
 """One direction of a proxied connection: link timing, backpressure and faults."""
 
-import math
 import random
 import select
 import socket
@@ -13,6 +12,7 @@ from functools import partial
 
 from splitserve.cluster.event_loop import EventLoop
 from splitserve.cluster.link_state import Direction, LinkState
+from splitserve.cluster.packet_loss import FAST_RETRANSMISSION_S, Packet, apply_packet_loss
 
 # What one stream may have queued on the links: Linux's transmit queue of 1,000 packets, divided
 # by 25 like the link rate. Two chunks fit, so the link stays busy while the first is delivered.
@@ -25,6 +25,8 @@ _ANCILLARY_BYTES = socket.CMSG_SPACE(_TIMEVAL.size)
 # Covers the relay's wake-up. Older data was held back, and must not claim link time in the past.
 _MAX_AGE_S = 0.0005
 
+_rng = random.Random()
+
 
 @dataclass(frozen=True, slots=True)
 class Peer:
@@ -34,10 +36,11 @@ class Peer:
     node: int
 
 
-@dataclass(slots=True)
-class _Chunk:
+@dataclass(slots=True, eq=False)
+class _Chunk(Packet):
+    """Its `due_at` is unknown until it is in the receiver's FIFO."""
+
     data: bytes
-    due_at: float = math.inf  # Unknown until the chunk is in the receiver's FIFO.
 
 
 class Stream:
@@ -126,8 +129,10 @@ class Stream:
             self._receiver.node, Direction.INGRESS, egress_start, len(chunk.data)
         )
         node = self._sender.node
-        delay_s = random.uniform(self._links.min_delays_s[node], self._links.max_delays_s[node])
-        chunk.due_at = max(egress_end, ingress_end) + delay_s
+        chunk.due_at = max(egress_end, ingress_end) + self._links.draw_delay(node)
+        if probability := self._links.loss_probabilities[node]:
+            apply_packet_loss(chunk, self._chunks, probability, _rng)
+            self._loop.call_at(chunk.due_at + FAST_RETRANSMISSION_S, self._deliver_chunks)
         if chunk.due_at > time.monotonic():
             self._loop.call_at(chunk.due_at, self._deliver_chunks)
 
