@@ -1,18 +1,21 @@
-"""Measures the token log on three local log nodes. Run `python -m benchmarks.token_log`.
+"""Compares the token log's stores on three local log nodes. Run `python -m benchmarks.token_log`.
 
 Writes an hour's sessions as fast as possible, then applies the full load in real time, through
-takeovers and faults of the etcd leader. Checks every token that it reads back.
+takeovers and faults of the node that leads the store. Checks every token that it reads back.
 """
 
 import asyncio
+import enum
 import gc
 import random
+import resource
 import signal
 import tempfile
 import time
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Sequence, Set
 from pathlib import Path
+from typing import Annotated
 
 import numpy as np
 import psutil
@@ -21,7 +24,8 @@ import uvloop
 
 from splitserve.protocol.session import SessionRequest
 from splitserve.tensor.sampling import SamplingParams
-from splitserve.tokenlog.election import Leadership, win_election
+from splitserve.tokenlog import waiting
+from splitserve.tokenlog.election import Election, win_election
 from splitserve.tokenlog.entries import (
     LogEntry,
     SessionFinished,
@@ -29,8 +33,10 @@ from splitserve.tokenlog.entries import (
     StoredSession,
     TokensAppended,
 )
-from splitserve.tokenlog.etcd.client import EtcdClient
+from splitserve.tokenlog.etcd import client as etcd_client
 from splitserve.tokenlog.log import TokenLog
+from splitserve.tokenlog.store import LogStore
+from splitserve.tokenlog.store_kind import StoreKind
 from tests.tokenlog.harness import LogCluster, wait_until
 
 CONCURRENT_SESSION_COUNT = 200
@@ -38,6 +44,14 @@ STEPS_PER_SECOND = 430
 TOKENS_PER_STEP = 13
 MEAN_ANSWER_LENGTH = 430
 VOCABULARY_SIZE = 128_256
+SESSIONS_PER_HOUR = 47_000
+FAULT_DURATION_S = 3.0
+
+
+class Variant(enum.StrEnum):
+    JOURNAL = "journal"
+    ETCD = "etcd"
+    ETCD_TUNED = "etcd-tuned"  # The lowest election timeout, with a client that retries sooner.
 
 
 class Workload:
@@ -77,14 +91,16 @@ class Workload:
 
 
 class Term:
-    def __init__(self, client: EtcdClient, leadership: Leadership, retention_s: float) -> None:
+    def __init__(self, store: LogStore, election: Election, retention_s: float) -> None:
         self.entry_count = 0
+        self.deferred_count = 0
         self.pending_steps: deque[tuple[int, float]] = deque()
         self.latencies: list[float] = []
-        self.log = TokenLog(client, leadership, self, retention_s)
+        self.log = TokenLog(store, election, self, retention_s)
         self.task = asyncio.create_task(self.log.run())
 
-    def handle_commit(self, entry_count: int) -> None:
+    def handle_commit(self, entry_count: int, deferred_tags: Set[int]) -> None:
+        self.deferred_count = len(deferred_tags)
         while self.pending_steps and self.pending_steps[0][0] <= entry_count:
             self.latencies.append(time.monotonic() - self.pending_steps.popleft()[1])
 
@@ -102,11 +118,11 @@ class Term:
 
     async def fill_log(self, workload: Workload, session_count: int) -> None:
         while workload.session_count < session_count:
-            while len(self.pending_steps) < 1000:
+            while len(self.pending_steps) < 1000 and self.deferred_count < 100:
                 self.append_step(workload)
             await asyncio.sleep(0.001)
             self.latencies.clear()
-        await wait_until(lambda: not self.pending_steps)
+        await wait_until(lambda: not (self.pending_steps or self.deferred_count))
 
     async def measure_full_load(self, label: str, workload: Workload, duration_s: float) -> None:
         self.latencies.clear()
@@ -117,7 +133,7 @@ class Term:
             await asyncio.sleep(due_time - time.monotonic())
             delays.append(time.monotonic() - due_time)
             self.append_step(workload)
-        await wait_until(lambda: not self.pending_steps)
+        await wait_until(lambda: not (self.pending_steps or self.deferred_count))
         cpu_share = (time.process_time() - start_cpu_s) / duration_s
         print(
             f"{label}: commit p50/p99/max {format_percentiles(self.latencies)}, loop delay "
@@ -130,17 +146,39 @@ def format_percentiles(durations_s: list[float]) -> str:
     return "/".join(f"{value:.1f}" for value in values_ms) + " ms"
 
 
-async def print_sizes(client: EtcdClient) -> None:
-    status = (await wait_until(client.get_statuses))[0]
+async def print_sizes(store: LogStore) -> None:
+    usage = await wait_until(store.get_usage)
     print(
-        f"database {status.db_size / 1e6:.0f} MB ({status.db_size_in_use / 1e6:.0f} MB in use), "
+        f"database {usage.used_bytes / 1e6:.0f} MB, "
         f"process memory {psutil.Process().memory_info().rss / 1e6:.0f} MB"
     )
 
 
-async def measure_takeover(client: EtcdClient, workload: Workload, retention_s: float) -> Term:
+def list_processes(cluster: LogCluster, *names: str) -> list[psutil.Process]:
+    parents = [psutil.Process(cluster.processes[name].pid) for name in names]
+    return parents + [child for parent in parents for child in parent.children()]
+
+
+async def measure_idle_cost(cluster: LogCluster, duration_s: float) -> None:
+    def read_counters() -> list[float]:
+        node_cpu_s = sum(sum(process.cpu_times()[:2]) for process in processes)
+        written_bytes = sum(process.io_counters().write_bytes for process in processes)
+        return [node_cpu_s, time.process_time(), written_bytes]
+
+    processes = list_processes(cluster, *cluster.processes)
+    start_counters = read_counters()
+    await asyncio.sleep(duration_s)
+    node_share, leader_share, byte_rate = np.subtract(read_counters(), start_counters) / duration_s
+    print(
+        f"idle: CPU {node_share:.1%} on the nodes and {leader_share:.1%} on the leader, "
+        f"writes {byte_rate * 86_400 / 1e9:.2f} GB a day"
+    )
+
+
+async def measure_takeover(store: LogStore, workload: Workload, retention_s: float) -> Term:
+    """The previous leader has resigned, so the election includes no timeout."""
     times = [time.monotonic()]
-    term = Term(client, await win_election(client, "benchmark", "node"), retention_s)
+    term = Term(store, await win_election(store, "node"), retention_s)
     times.append(time.monotonic())
     expected = {session.request.session_id: session for session in workload.sessions}
     assert await term.log.load_sessions(list(expected)) == expected
@@ -154,14 +192,41 @@ async def measure_takeover(client: EtcdClient, workload: Workload, retention_s: 
     return term
 
 
+async def slow_node_down(cluster: LogCluster, name: str) -> None:
+    """Let the node run for a tenth of the time, until cancelled."""
+    try:
+        while True:
+            cluster.signal_node(name, signal.SIGSTOP)
+            await asyncio.sleep(0.045)
+            cluster.signal_node(name, signal.SIGCONT)
+            await asyncio.sleep(0.005)
+    finally:
+        cluster.signal_node(name, signal.SIGCONT)
+
+
 async def measure_leader_faults(cluster: LogCluster, term: Term, workload: Workload) -> None:
+    async def measure_fault(label: str) -> None:
+        await term.measure_full_load(f"node {label}", workload, FAULT_DURATION_S)
+
     leader = await cluster.wait_until_healthy()
     cluster.signal_node(leader, signal.SIGSTOP)
-    await term.measure_full_load("etcd leader paused", workload, 3)
+    await measure_fault("paused")
     cluster.signal_node(leader, signal.SIGCONT)
+
     leader = await cluster.wait_until_healthy()
+    await waiting.wait_for_first(measure_fault("slow"), slow_node_down(cluster, leader))
+
+    leader = await cluster.wait_until_healthy()
+    for process in list_processes(cluster, leader):
+        process.rlimit(resource.RLIMIT_FSIZE, (0, 0))
+    await measure_fault("unable to write")
+    await asyncio.to_thread(cluster.kill_nodes, leader)
+    cluster.start_node(leader)
+
+    leader = await cluster.wait_until_healthy()
+    cluster.signal_node(leader, signal.SIGKILL)
+    await measure_fault("killed")
     cluster.kill_nodes(leader)
-    await term.measure_full_load("etcd leader killed", workload, 3)
     load = asyncio.create_task(term.measure_full_load("during the rejoin", workload, 12))
     start_time = time.monotonic()
     cluster.start_node(leader)
@@ -171,11 +236,17 @@ async def measure_leader_faults(cluster: LogCluster, term: Term, workload: Workl
 
 
 async def run_benchmark(
-    cluster: LogCluster, workload: Workload, session_count: int, retention_s: float, run_count: int
+    cluster: LogCluster,
+    workload: Workload,
+    session_count: int,
+    retention_s: float,
+    run_count: int,
+    idle_s: float,
 ) -> None:
     await cluster.wait_until_healthy()
-    async with cluster.create_client() as client:
-        term = Term(client, await win_election(client, "benchmark", "node"), retention_s)
+    async with cluster.create_store() as store:
+        term = Term(store, await win_election(store, "node"), retention_s)
+        await measure_idle_cost(cluster, idle_s)
         start_time = time.monotonic()
         for quarter in range(5):
             await term.fill_log(workload, session_count * quarter // 4)
@@ -183,29 +254,42 @@ async def run_benchmark(
                 f"{workload.session_count} sessions, {time.monotonic() - start_time:.0f} s",
                 end=": ",
             )
-            await print_sizes(client)
+            await print_sizes(store)
         for _ in range(run_count):
             # Ends just before a checkpoint, when a takeover has the most to replay.
             await term.measure_full_load("full load", workload, 14.8)
             term.task.cancel()
-            term = await measure_takeover(client, workload, retention_s)
+            term = await measure_takeover(store, workload, retention_s)
             gc.collect()  # Frees the previous term, which a real standby never had.
         for _ in range(run_count):
             await measure_leader_faults(cluster, term, workload)
-        await print_sizes(client)
+        await print_sizes(store)
+        await measure_idle_cost(cluster, idle_s)
+        term.task.cancel()
+        term = await measure_takeover(store, workload, retention_s)  # Checks the tokens again.
         term.task.cancel()
 
 
 def main(
-    session_count: int = 47_000,
+    variant: Annotated[Variant, typer.Argument()] = Variant.JOURNAL,
+    hours: Annotated[float, typer.Option(help="The amount of full load to store first.")] = 1,
     mean_turn_count: float = 4,
-    retention_s: float = 3600,
+    retention_s: float = 24 * 3600,
     run_count: int = 3,
+    idle_s: float = 60,
 ) -> None:
     gc.freeze()  # As in a coordinator.
-    workload = Workload(mean_turn_count)
-    with tempfile.TemporaryDirectory() as directory, LogCluster(Path(directory)) as cluster:
-        uvloop.run(run_benchmark(cluster, workload, session_count, retention_s, run_count))
+    workload, session_count = Workload(mean_turn_count), round(hours * SESSIONS_PER_HOUR)
+    store_kind = StoreKind.JOURNAL if variant is Variant.JOURNAL else StoreKind.ETCD
+    flags = []
+    if variant is Variant.ETCD_TUNED:
+        flags.append("--election-timeout=100")
+        etcd_client.HEDGE_DELAY_S, waiting.RETRY_DELAY_S = 0.03, 0.01
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        LogCluster(Path(directory), "--quota=64GiB", *flags, store_kind=store_kind) as cluster,
+    ):
+        uvloop.run(run_benchmark(cluster, workload, session_count, retention_s, run_count, idle_s))
 
 
 if __name__ == "__main__":

@@ -13,6 +13,5 @@ def build_command(topology, paths, node):
 
 
 launcher.build_command = build_command
-launcher.find_etcd = lambda: None
 launcher._WARM_UP_CODE = "pass"
 main()

@@ -21,7 +21,8 @@ from splitserve.protocol.session import SessionRequest
 from splitserve.tensor.sampling import SamplingParams
 from splitserve.tokenlog import entries, records
 from splitserve.tokenlog.entries import StoredSession
-from splitserve.tokenlog.etcd.member import directory as member_directory
+from splitserve.tokenlog.node import directory as node_directory
+from splitserve.tokenlog.store_kind import StoreKind
 from tests.tokenlog.harness import create_store, reserve_port, run_coordinator
 
 CLUSTER_RECORD = ClusterRecord(
@@ -104,21 +105,21 @@ DELETED_SESSION = StoredSession(4, _create_request("deleted", [6], SamplingParam
 
 
 @contextlib.asynccontextmanager
-async def start_log_node(directory, start_flag):
+async def start_log_node(directory, start_flag, store_kind=StoreKind.JOURNAL):
     """Yield a client of a log that has one member."""
     with contextlib.ExitStack() as stack:
         port, peer_port = reserve_port(stack), reserve_port(stack)
         command = [sys.executable, "-m", "splitserve", "log", "--name=log-0", f"--dir={directory}"]
         command += [f"--port={port}", f"--peer-port={peer_port}", start_flag]
-        command += [f"--members=log-0=127.0.0.1:{port}:{peer_port}"]
+        command += [f"--members=log-0=127.0.0.1:{port}:{peer_port}", f"--store={store_kind}"]
         stack.callback(stack.enter_context(subprocess.Popen(command)).terminate)
-        async with create_store([f"127.0.0.1:{port}"]) as store:
+        async with create_store([f"127.0.0.1:{port}"], kind=store_kind) as store:
             yield store
 
 
 async def write_log_backup(output_directory):
     """The name has the versions of the directory, records, cluster state and gateway metadata."""
-    versions = [module.FORMAT_VERSION for module in (member_directory, records, cluster_state)]
+    versions = [module.FORMAT_VERSION for module in (node_directory, records, cluster_state)]
     name = f"log-v{'.'.join(map(str, [*versions, METADATA.version]))}.tar.xz"
     with tempfile.TemporaryDirectory() as directory:
         async with (
@@ -127,7 +128,11 @@ async def write_log_backup(output_directory):
         ):
             await _commit_contents(coordinator)
         with tarfile.open(output_directory / name, "w:xz") as archive:
-            archive.add(directory, "log")
+            archive.add(directory, "log", filter=_exclude_reserve)
+
+
+def _exclude_reserve(item):
+    return None if item.name.endswith("/reserve") else item
 
 
 async def _commit_contents(coordinator):

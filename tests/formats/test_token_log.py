@@ -13,13 +13,19 @@ from splitserve.errors import UserError
 from splitserve.gateway.sessions.metadata import get_metadata
 from splitserve.membership.cluster_state import decode_cluster_record, encode_cluster_record
 from splitserve.tokenlog import election, orphans
-from splitserve.tokenlog.etcd.member.directory import lock_directory
 from splitserve.tokenlog.keys import KeySpace
+from splitserve.tokenlog.node.directory import lock_directory
 from splitserve.tokenlog.reader import read_current_range, read_leader_record
 from splitserve.tokenlog.store import KeyRange, Put
+from splitserve.tokenlog.store_kind import StoreKind
 from tests.formats import log_sample
 from tests.formats.contents import SAMPLE_DIRECTORY
 from tests.tokenlog.harness import commit_operations, run_coordinator, wait_until
+
+
+@pytest.fixture(params=list(StoreKind), ids=str)
+def store_kind(request):
+    return request.param
 
 
 @pytest.fixture
@@ -35,11 +41,16 @@ def directory(tmp_path, archive):
     shutil.rmtree(tmp_path / "log")  # etcd preallocates 128 MB, and pytest keeps old directories.
 
 
-@pytest.mark.parametrize("archive", sorted(SAMPLE_DIRECTORY.glob("log-v*")), ids=lambda p: p.name)
-async def test_backup_restores_every_record(directory):
+@pytest.mark.parametrize(
+    ("archive", "store_kind"),
+    [(path, StoreKind.JOURNAL) for path in sorted(SAMPLE_DIRECTORY.glob("log-v*"))]
+    + [(path, StoreKind.ETCD) for path in sorted(SAMPLE_DIRECTORY.glob("log-v1.*"))],
+    ids=lambda value: value.name.lower(),
+)
+async def test_backup_restores_every_record(directory, store_kind):
     expected = {session.request.session_id: session for session in log_sample.SESSIONS}
     async with (
-        log_sample.start_log_node(directory, "--force-new-cluster") as store,
+        log_sample.start_log_node(directory, "--force-new-cluster", store_kind) as store,
         run_coordinator(store, retention_s=math.inf) as coordinator,
     ):
         assert coordinator.leadership.epoch == 3
@@ -55,10 +66,10 @@ async def test_backup_restores_every_record(directory):
 
 @pytest.mark.parametrize("unix_time", [0, 2**32], ids=["clock behind", "clock ahead"])
 async def test_version_1_sessions_expire_one_retention_after_the_upgrade(
-    directory, monkeypatch, unix_time
+    directory, store_kind, monkeypatch, unix_time
 ):
     monkeypatch.setattr(time, "time", lambda: unix_time)
-    async with log_sample.start_log_node(directory, "--force-new-cluster") as store:
+    async with log_sample.start_log_node(directory, "--force-new-cluster", store_kind) as store:
         await read_leader_record(store)
         start_time = time.monotonic()
         async with run_coordinator(store, retention_s=3) as coordinator:
@@ -68,7 +79,7 @@ async def test_version_1_sessions_expire_one_retention_after_the_upgrade(
 
 
 async def test_orphaned_version_1_log_is_unchanged_for_the_assumed_retention(
-    directory, monkeypatch
+    directory, store_kind, monkeypatch
 ):
     async def is_upgraded():
         (leader,) = await read_current_range(store, KeyRange.from_key(keys.leader))
@@ -82,7 +93,7 @@ async def test_orphaned_version_1_log_is_unchanged_for_the_assumed_retention(
     monkeypatch.setattr(orphans, "MIN_ASSUMED_RETENTION_S", 2)
     keys = KeySpace("test")
     async with (
-        log_sample.start_log_node(directory, "--force-new-cluster") as store,
+        log_sample.start_log_node(directory, "--force-new-cluster", store_kind) as store,
         store.open_cluster_log("new") as own_log,
         asyncio.TaskGroup() as tasks,
     ):
@@ -103,12 +114,12 @@ def test_directory_of_another_version_is_refused(directory):
     assert set(directory.rglob("*")) == paths
 
 
-async def test_standby_refuses_records_of_another_version_before_it_writes(directory):
+async def test_standby_refuses_records_of_another_version_before_it_writes(directory, store_kind):
     async def read_leader_key():
         return (await read_current_range(store, KeyRange.from_key(key)))[0].value
 
     key = KeySpace("test").leader
-    async with log_sample.start_log_node(directory, "--force-new-cluster") as store:
+    async with log_sample.start_log_node(directory, "--force-new-cluster", store_kind) as store:
         await read_leader_record(store)
         value = bytes([99]) + (await read_leader_key())[1:]
         await commit_operations(store, Put(key, value))

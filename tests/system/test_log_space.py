@@ -7,19 +7,17 @@ import random
 from splitserve.rpc.tls import Credentials
 from tests.system.harness import wait_until
 from tests.system.streams import create_body
-from tests.tokenlog.harness import create_entry, create_store, override_etcd_flags, run_coordinator
+from tests.tokenlog.harness import create_entry, create_store, run_coordinator
 
 
-def test_key_at_its_share_is_refused_until_it_deletes_sessions(
-    create_cluster, monkeypatch, tmp_path
-):
+def test_key_at_its_share_is_refused_until_it_deletes_sessions(create_cluster, monkeypatch):
     def send_completion(seed, api_key):
         prompt = random.Random(seed).choices(range(300, 1000), k=8)
         body = {"prompt": prompt, "max_tokens": 8000, "ignore_eos": True, "logprobs": 5}
         options = {"api_key": api_key}
         return cluster.open_response("POST", "/v1/completions", body | {"stream": True}, **options)
 
-    override_etcd_flags(monkeypatch, tmp_path, f"--quota-backend-bytes={8 * 2**20}")
+    monkeypatch.setenv("SPLITSERVE_LOG_QUOTA", "8MiB")
     cluster = create_cluster("--shards=1", "--api-key=first,second")
     wait_until(lambda: "log_quota_bytes" in cluster.read_metrics(), "the quota is known")
     session_ids = []

@@ -1,12 +1,17 @@
 """Finds records and storage structures in a log node's directory, and flips bits in them."""
 
+import contextlib
 import mmap
 import re
+import sqlite3
 import struct
 from pathlib import Path
 from typing import NamedTuple
 
-DATABASE_PATH = "etcd/member/snap/db"
+ETCD_DATABASE_PATH = "etcd/member/snap/db"
+JOURNAL_DATABASE_PATH = "journal/log-test.sqlite"
+SQLITE_PAGE_SIZE, SQLITE_HEADER_SIZE = 4096, 8
+SQLITE_BTREE_PAGE_TYPES = (2, 5, 10, 13)
 PAGE_HEADER = struct.Struct("<QHHI")  # bbolt: page id, flags, element count, overflow count.
 BRANCH_PAGE, LEAF_PAGE = 1, 2
 
@@ -17,18 +22,45 @@ class Region(NamedTuple):
     size: int
 
 
+def is_journal(directory):
+    return (directory / "format-v2").exists()
+
+
+def get_database_path(directory):
+    return directory / (JOURNAL_DATABASE_PATH if is_journal(directory) else ETCD_DATABASE_PATH)
+
+
 def find_pattern(directory, pattern):
-    """Return every match in the database, which can hold several copies of a record."""
-    path = directory / DATABASE_PATH
-    try:
-        content = path.read_bytes()
-    except FileNotFoundError:
-        return []
-    return [Region(path, match.start(), len(match[0])) for match in re.finditer(pattern, content)]
+    """Return every match in the database's pages, which can hold several copies of a record."""
+    database_path, regions = get_database_path(directory), []
+    for path in (database_path, Path(f"{database_path}-wal")):
+        with contextlib.suppress(FileNotFoundError):
+            matches = re.finditer(pattern, path.read_bytes())
+            regions += [Region(path, match.start(), len(match[0])) for match in matches]
+    return regions
+
+
+def checkpoint_database(directory):
+    """Move a stopped journal's pages out of the WAL, in which damage only rolls the node back."""
+    if is_journal(directory):
+        with contextlib.closing(sqlite3.connect(get_database_path(directory))) as connection:
+            connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
 
 
 def find_page_headers(directory):
-    path = directory / DATABASE_PATH
+    path = get_database_path(directory)
+    return find_sqlite_headers(path) if is_journal(directory) else find_bbolt_headers(path)
+
+
+def find_sqlite_headers(path):
+    return [
+        Region(path, index * SQLITE_PAGE_SIZE, SQLITE_HEADER_SIZE)
+        for index, page_type in enumerate(path.read_bytes()[::SQLITE_PAGE_SIZE])
+        if page_type in SQLITE_BTREE_PAGE_TYPES
+    ]
+
+
+def find_bbolt_headers(path):
     content, regions = path.read_bytes(), []
     for index, offset in enumerate(range(0, len(content), mmap.PAGESIZE)):
         page_id, flags, _, _ = PAGE_HEADER.unpack_from(content, offset)
@@ -38,7 +70,7 @@ def find_page_headers(directory):
 
 
 def find_write_ahead_log(directory):
-    paths = sorted(directory.glob("etcd/member/wal/*.wal"))
+    paths = sorted([*directory.glob("etcd/member/wal/*.wal"), *directory.glob("journal/log-*-wal")])
     return [Region(path, 0, len(path.read_bytes().rstrip(b"\0"))) for path in paths]
 
 

@@ -3,6 +3,7 @@ import secrets
 import pytest
 
 from splitserve.tokenlog import writer
+from splitserve.tokenlog.store_kind import StoreKind
 from tests.tokenlog.harness import LogCluster
 
 
@@ -11,9 +12,14 @@ def shorten_checkpoint_interval(monkeypatch):
     monkeypatch.setattr(writer, "CHECKPOINT_INTERVAL_S", 0.2)
 
 
+@pytest.fixture(scope="module", params=list(StoreKind), ids=str)
+def store_kind(request):
+    return request.param
+
+
 @pytest.fixture(scope="module")
-def shared_cluster(tmp_path_factory):
-    with LogCluster(tmp_path_factory.mktemp("log")) as cluster:
+def shared_cluster(tmp_path_factory, store_kind):
+    with LogCluster(tmp_path_factory.mktemp("log"), store_kind=store_kind) as cluster:
         yield cluster
 
 
@@ -26,7 +32,7 @@ async def store(shared_cluster):
 
 
 @pytest.fixture
-async def cluster(tmp_path):
-    with LogCluster(tmp_path) as cluster:
+async def cluster(tmp_path, store_kind):
+    with LogCluster(tmp_path, store_kind=store_kind) as cluster:
         await cluster.wait_until_healthy()
         yield cluster

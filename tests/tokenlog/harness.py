@@ -19,16 +19,16 @@ import psutil
 from splitserve.protocol.session import SessionRequest
 from splitserve.rpc.tls import create_credentials
 from splitserve.tensor.sampling import SamplingParams
-from splitserve.tokenlog import election
+from splitserve.tokenlog.connection import LogConnector
 from splitserve.tokenlog.election import win_election
 from splitserve.tokenlog.entries import SessionOpened, TokensAppended
 from splitserve.tokenlog.etcd.client import EtcdClient
 from splitserve.tokenlog.etcd.executable import find_etcd
-from splitserve.tokenlog.etcd.store import open_etcd_store
 from splitserve.tokenlog.health import LogHealth
 from splitserve.tokenlog.log import TokenLog
 from splitserve.tokenlog.reader import read_current_range
 from splitserve.tokenlog.store import KeyRange, LeadershipLostError
+from splitserve.tokenlog.store_kind import DEFAULT_STORE_KIND
 
 TIMEOUT_S = 60
 NAMES = ("log-0", "log-1", "log-2")
@@ -60,8 +60,8 @@ def override_etcd_flags(monkeypatch, directory, flags):
     monkeypatch.setenv("PATH", str(directory), prepend=os.pathsep)
 
 
-def create_store(endpoints, credentials=None, cluster_name="test"):
-    return open_etcd_store(endpoints, cluster_name, credentials, election.TAKEOVER_TIMEOUT_S)
+def create_store(endpoints, credentials=None, cluster_name="test", kind=DEFAULT_STORE_KIND):
+    return LogConnector(endpoints, cluster_name, credentials).open_store(kind)
 
 
 async def read_health(store):
@@ -78,18 +78,19 @@ async def commit_operations(store, *operations):
 class LogCluster(contextlib.ExitStack):
     """Three `splitserve log` processes with mutual TLS."""
 
-    def __init__(self, directory: Path, *arguments: str):
+    def __init__(self, directory: Path, *arguments: str, store_kind=DEFAULT_STORE_KIND):
         super().__init__()
-        find_etcd()
+        self.store_kind = store_kind
+        self.arguments = arguments
         self.directory = directory
         self.credentials = create_credentials(directory / "credentials")
         self.ports = {name: (reserve_port(self), reserve_port(self)) for name in NAMES}
         self.processes = {}
-        for name in NAMES:  # Each member preallocates 128 MB, and pytest keeps old directories.
+        for name in NAMES:  # etcd preallocates 128 MB, and pytest keeps old directories.
             self.callback(shutil.rmtree, directory / name, ignore_errors=True)
         self.callback(lambda: self.kill_nodes(*self.processes))
         for name in NAMES:
-            self.start_node(name, "--create", *arguments)
+            self.start_node(name, "--create")
 
     def list_endpoints(self, *names):
         return [f"127.0.0.1:{self.ports[name][0]}" for name in names or NAMES]
@@ -98,7 +99,9 @@ class LogCluster(contextlib.ExitStack):
         return EtcdClient(self.list_endpoints(*names), self.credentials)
 
     def create_store(self, *names, cluster_name="test"):
-        return create_store(self.list_endpoints(*names), self.credentials, cluster_name)
+        return create_store(
+            self.list_endpoints(*names), self.credentials, cluster_name, self.store_kind
+        )
 
     def start_node(self, name, *arguments):
         members = ",".join(
@@ -108,6 +111,7 @@ class LogCluster(contextlib.ExitStack):
         command += [f"--dir={self.directory / name}", f"--members={members}"]
         command += [f"--port={self.ports[name][0]}", f"--peer-port={self.ports[name][1]}"]
         command += [f"--credentials={self.directory / 'credentials'}"]
+        command += [f"--store={self.store_kind}", *self.arguments]
         with (self.directory / f"{name}.log").open("a") as output:
             self.processes[name] = subprocess.Popen(
                 command, stdout=output, stderr=output, process_group=0
@@ -118,7 +122,8 @@ class LogCluster(contextlib.ExitStack):
 
     async def pause_node(self, name):
         self.signal_node(name, signal.SIGSTOP)
-        await wait_until(lambda: self.find_etcd_process(name).status() == psutil.STATUS_STOPPED)
+        process = self.find_etcd_process(name) or psutil.Process(self.processes[name].pid)
+        await wait_until(lambda: process.status() == psutil.STATUS_STOPPED)
 
     def kill_nodes(self, *names):
         for name in names:

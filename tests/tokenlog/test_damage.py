@@ -12,6 +12,7 @@ import pytest
 
 from splitserve.tokenlog.entries import EpochAdvanced
 from splitserve.tokenlog.etcd.damage_reports import read_damage_reports
+from splitserve.tokenlog.store_kind import StoreKind
 from tests.tokenlog import bit_flips
 from tests.tokenlog.harness import NAMES, create_entry, create_tokens, run_coordinator, wait_until
 
@@ -23,6 +24,7 @@ PATTERNS = {
     "state_value": CLUSTER_STATE,
     "leader_value": rb"(?<=\xa4)node",
     "chunk_value": re.escape(ENTRIES[0].request.prompt[:160:4]),
+    "cold_chunk_value": re.escape(ENTRIES[2].request.prompt[4096:4256:4]),
     "leader_key": rb"test/leader",
     "id_key": rb"/id/[0-9a-f]{32}/0{15}2",
     "segment_key": rb"/session/0{15}4/tokens/",
@@ -67,7 +69,9 @@ async def assert_sessions_are_intact(cluster, *names):
 async def assert_every_copy_is_intact(cluster):
     await wait_for_intact_copies(cluster)
     for name in NAMES:
-        await assert_sessions_are_intact(cluster, name)
+        # A journal read succeeds only if two nodes agree, so a pair proves both copies.
+        partners = [NAMES[NAMES.index(name) - 1]] if cluster.store_kind is StoreKind.JOURNAL else []
+        await assert_sessions_are_intact(cluster, name, *partners)
 
 
 def flip_bit(cluster, name, target, generator):
@@ -86,11 +90,17 @@ async def test_total_restart_with_a_flipped_bit(cluster, target, seed):
     await populate_log(cluster)
     cluster.kill_nodes(*NAMES)
     victim = generator.choice(NAMES[1:])  # Of three equal logs, the first is not used.
+    if target != "write_ahead_log":
+        bit_flips.checkpoint_database(cluster.directory / victim)
     flip_bit(cluster, victim, target, generator)
     for name in NAMES:
         cluster.start_node(name)
     await assert_sessions_are_intact(cluster, *sorted(NAMES, key=lambda name: name != victim))
     await assert_every_copy_is_intact(cluster)
+
+
+def has_reported_damage(cluster, name):
+    return re.search("is damaged|has state damaged", cluster.read_output(name))
 
 
 async def flip_bit_in_running_node(cluster, name, target, seed):
@@ -100,14 +110,17 @@ async def flip_bit_in_running_node(cluster, name, target, seed):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-@pytest.mark.parametrize("target", ["chunk_value", "id_key"])
+@pytest.mark.parametrize("target", ["chunk_value", "id_key", "cold_chunk_value"])
 async def test_running_leader_is_repaired(cluster, target, seed):
     await populate_log(cluster)
     victim = await cluster.wait_until_healthy()
     await flip_bit_in_running_node(cluster, victim, target, seed)
     await assert_sessions_are_intact(cluster)
     await assert_every_copy_is_intact(cluster)
-    assert [name for name in NAMES if "is damaged" in cluster.read_output(name)] == [victim]
+    # A journal node rewrites a busy page from its cache, which repairs it unnoticed.
+    if cluster.store_kind is StoreKind.ETCD or target == "cold_chunk_value":
+        await wait_until(lambda: has_reported_damage(cluster, victim))
+    assert not any(has_reported_damage(cluster, name) for name in NAMES if name != victim)
 
 
 async def test_rolling_restart_does_not_copy_damage(cluster):
@@ -124,7 +137,7 @@ async def test_rolling_restart_does_not_copy_damage(cluster):
     await assert_every_copy_is_intact(cluster)
 
 
-async def test_empty_node_does_not_copy_from_members_that_differ(cluster):
+async def start_empty_node_beside_a_damaged_one(cluster):
     await populate_log(cluster)
     victim = await cluster.wait_until_healthy()
     empty, intact = (name for name in NAMES if name != victim)
@@ -132,6 +145,19 @@ async def test_empty_node_does_not_copy_from_members_that_differ(cluster):
     cluster.wipe_directory(empty)
     await flip_bit_in_running_node(cluster, victim, "header_value", seed=0)
     cluster.start_node(empty)
+    return empty, intact
+
+
+@pytest.mark.parametrize("store_kind", [StoreKind.JOURNAL], ids=str, indirect=True)
+async def test_empty_node_copies_only_intact_records(cluster):
+    await start_empty_node_beside_a_damaged_one(cluster)
+    await assert_sessions_are_intact(cluster)
+    await assert_every_copy_is_intact(cluster)
+
+
+@pytest.mark.parametrize("store_kind", [StoreKind.ETCD], ids=str, indirect=True)
+async def test_empty_node_does_not_copy_from_members_that_differ(cluster):
+    empty, intact = await start_empty_node_beside_a_damaged_one(cluster)
     async with cluster.create_client() as client:
         reports = await wait_until(lambda: read_damage_reports(client))
     assert f"{empty} has no recent data" in reports[empty]

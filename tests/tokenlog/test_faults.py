@@ -1,12 +1,15 @@
 """Faults of log nodes may delay commits, but never lose one or depose a healthy coordinator."""
 
 import asyncio
+import re
 import signal
 
 import pytest
 
 from splitserve.tokenlog.election import TAKEOVER_TIMEOUT_S, win_election
 from splitserve.tokenlog.entries import EpochAdvanced
+from splitserve.tokenlog.store import StoreError
+from tests.tokenlog.bit_flips import get_database_path
 from tests.tokenlog.harness import (
     NAMES,
     create_entry,
@@ -31,8 +34,11 @@ async def assert_session_is_intact(cluster):
 
 
 async def assert_node_stays_out(cluster, name, expected_remedy):
-    await wait_until(lambda: expected_remedy in cluster.read_output(name))
+    await wait_until(lambda: re.search(expected_remedy, cluster.read_output(name)))
     assert cluster.find_etcd_process(name) is None
+    async with cluster.create_store() as store:
+        with pytest.raises(StoreError):
+            await store.get_revision()
 
 
 async def has_other_leader(store, name):
@@ -103,7 +109,7 @@ async def test_member_does_not_vote_while_the_only_holder_is_down(cluster, is_wi
         cluster.wipe_directory("log-1")
     cluster.start_node("log-1", "--create")
     cluster.start_node("log-2", "--trust-directory")
-    await assert_node_stays_out(cluster, "log-1", "Start log-0")
+    await assert_node_stays_out(cluster, "log-1", "Start log-0|with log-0; start")
     cluster.start_node("log-0")
     await assert_session_is_intact(cluster)
     await cluster.wait_until_healthy()
@@ -123,7 +129,7 @@ async def test_total_restart_with_a_corrupt_database(cluster):
     async with cluster.create_store(cluster_name="other") as store:
         await win_election(store, "node")  # Now log-0 has the lowest position.
     cluster.kill_nodes("log-1", "log-2")
-    (cluster.directory / "log-2/etcd/member/snap/db").write_bytes(b"corrupt" * 10_000)
+    get_database_path(cluster.directory / "log-2").write_bytes(b"corrupt" * 10_000)
     for name in NAMES:
         cluster.start_node(name)
     await assert_session_is_intact(cluster)
@@ -134,7 +140,11 @@ async def test_total_restart_during_a_rejoin(cluster):
     await commit_session(cluster)
     cluster.kill_nodes("log-0")
     cluster.start_node("log-0")
-    await wait_until(lambda: cluster.find_etcd_process("log-0"))
+    await wait_until(
+        lambda: (
+            cluster.find_etcd_process("log-0") or cluster.read_output("log-0").count("listens") == 2
+        )
+    )
     cluster.kill_nodes(*NAMES)
     for name in NAMES:
         cluster.start_node(name)

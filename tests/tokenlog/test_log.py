@@ -61,16 +61,18 @@ async def test_one_of_several_candidates_wins(store):
         assert task.cancel()
 
 
-async def test_standby_does_not_count_its_own_pause(store):
-    result = await win_election(store, "node")
-    standby = asyncio.create_task(win_election(store, "standby"))
-    await asyncio.sleep(0.1)
-    time.sleep(election.TAKEOVER_TIMEOUT_S)
-    await asyncio.sleep(0.1)
-    coordinator = Coordinator(store, result, 3600)
-    await coordinator.commit_entries(create_entry(1))
-    for task in (standby, coordinator.task):
-        assert task.cancel()
+async def test_paused_standby_does_not_depose_the_leader(shared_cluster, store):
+    async def run_paused_standby():
+        async with shared_cluster.create_store(cluster_name=store.cluster_name) as own_store:
+            standby = asyncio.create_task(win_election(own_store, "standby"))
+            await asyncio.sleep(0.1)
+            time.sleep(2 * election.TAKEOVER_TIMEOUT_S)
+            await asyncio.sleep(0.1)
+            assert standby.cancel()
+
+    async with run_coordinator(store) as coordinator:
+        await asyncio.to_thread(asyncio.run, run_paused_standby())
+        await coordinator.commit_entries(create_entry(1))
 
 
 async def test_deposed_leader_cannot_commit(store):

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from splitserve.tokenlog import log, orphans
+from splitserve.tokenlog import log, orphans, writer
 from splitserve.tokenlog.entries import SessionFinished
 from splitserve.tokenlog.orphans import OrphanCollector
 from splitserve.tokenlog.reader import read_leader_record
@@ -19,6 +19,7 @@ HOUR_S = 3600
 
 @pytest.fixture(autouse=True)
 def shorten_timeouts(monkeypatch):
+    monkeypatch.setattr(writer, "MAX_UNSTORED_LOG_TIME_S", 0.5)
     monkeypatch.setattr(orphans, "ORPHAN_TIMEOUT_S", 1.0)
     monkeypatch.setattr(orphans, "POLL_INTERVAL_S", 0.05)
 

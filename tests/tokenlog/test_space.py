@@ -1,9 +1,8 @@
-"""The log refuses sessions before its quota, and recovers if the store reaches it anyway."""
+"""The log refuses sessions before its quota."""
 
-import asyncio
-import contextlib
 import itertools
 import random
+import resource
 
 import msgspec
 import pytest
@@ -12,16 +11,15 @@ from splitserve.tokenlog import space
 from splitserve.tokenlog.catalog import Catalog, build_index
 from splitserve.tokenlog.chunks import split_prompt
 from splitserve.tokenlog.entries import SessionDeleted, SessionFinished, TokensAppended
-from splitserve.tokenlog.etcd import space_monitor as etcd_space
-from splitserve.tokenlog.etcd.client import EtcdError
-from splitserve.tokenlog.etcd.messages import Response
-from splitserve.tokenlog.etcd.store import EtcdStore
 from splitserve.tokenlog.records import IndexRecord, Segment
 from splitserve.tokenlog.space import SpaceLedger, StoreUsage
+from splitserve.tokenlog.store_kind import StoreKind
 from tests.tokenlog.harness import (
+    NAMES,
     LogCluster,
     create_entry,
-    override_etcd_flags,
+    create_tokens,
+    read_health,
     run_coordinator,
     wait_until,
 )
@@ -31,33 +29,10 @@ EMPTY_STORE = StoreUsage(0, QUOTA_BYTES)
 
 
 @pytest.fixture
-async def small_cluster(tmp_path, monkeypatch):
-    # Automatic compaction would hide a failure of the monitor's own.
-    flags = f"--quota-backend-bytes={QUOTA_BYTES} --auto-compaction-retention=0"
-    override_etcd_flags(monkeypatch, tmp_path, flags)
-    monkeypatch.setattr(etcd_space, "MIN_RECOVERY_INTERVAL_S", 0.5)
-    with LogCluster(tmp_path) as cluster:
+async def small_cluster(tmp_path, store_kind):
+    with LogCluster(tmp_path, f"--quota={QUOTA_BYTES}", store_kind=store_kind) as cluster:
         await cluster.wait_until_healthy()
         yield cluster
-
-
-@contextlib.asynccontextmanager
-async def run_monitor(cluster, client):
-    endpoints = [f"127.0.0.1:{port}" for port, _ in cluster.ports.values()]
-    monitor = etcd_space.EtcdSpaceMonitor(endpoints, cluster.credentials)
-    async with asyncio.TaskGroup() as tasks:
-        task = tasks.create_task(monitor.run(client))
-        await wait_until(lambda: monitor.usage)
-        yield monitor
-        task.cancel()
-
-
-async def exhaust_quota(client):
-    """Overwrite one key, as another application might, until its revisions fill the store."""
-    request = {"key": b"/other", "value": bytes(2**17)}
-    with pytest.raises(EtcdError, match="space exceeded"):
-        while True:
-            await client.send_request("kv/put", request, Response, timeout_s=30)
 
 
 def create_long_answer(tag, max_tokens):
@@ -87,33 +62,41 @@ async def test_one_tenant_cannot_fill_the_log_and_its_open_sessions_finish(small
             coordinator.append_entries(TokensAppended(tags, [position] * len(tags), tags))
         await coordinator.commit_entries(*(SessionFinished(tag, "length") for tag in tags))
         await coordinator.wait_for_key_counts(batch=0)
+        await wait_until(lambda: store.get_usage().used_bytes > 0.3 * QUOTA_BYTES)
         usage = store.get_usage()
-        assert 0.3 * QUOTA_BYTES < usage.used_bytes < usage.capacity_bytes
+        assert usage.used_bytes < usage.capacity_bytes
 
         await coordinator.commit_entries(*map(SessionDeleted, tags))
         assert reserve_space(entry) is None
 
 
-async def test_deletion_expiry_and_election_survive_an_exhausted_quota(small_cluster):
-    async with (
-        small_cluster.create_client() as client,
-        EtcdStore(client, None, "test", 0.7) as store,
-    ):
-        async with run_coordinator(store) as coordinator:
-            await coordinator.commit_entries(create_entry(1), create_entry(2))
-            await exhaust_quota(client)
-            coordinator.append_entries(SessionDeleted(1), TokensAppended([2], [1], [7]))
-            async with run_monitor(small_cluster, client):
-                await coordinator.commit_entries()
-                (session,) = await coordinator.log.load_tagged_sessions([1, 2])
-                assert (session.tag, session.token_ids) == (2, [7])
-                assert max(item.db_size for item in await client.get_statuses()) < QUOTA_BYTES / 2
-        await exhaust_quota(client)
-        async with (
-            run_monitor(small_cluster, client),
-            run_coordinator(store, retention_s=0.1) as coordinator,
-        ):
-            await coordinator.wait_for_key_counts(index=0, session=0, chunk=0)
+@pytest.mark.parametrize("store_kind", [StoreKind.JOURNAL], ids=str, indirect=True)
+@pytest.mark.parametrize("victims", [NAMES[:1], NAMES], ids=["one", "all"])
+async def test_unwritable_disks_are_named_and_recover_without_a_restart(cluster, victims):
+    def set_file_size_limit(byte_count):
+        for name in victims:
+            limits = byte_count, resource.RLIM_INFINITY
+            resource.prlimit(cluster.processes[name].pid, resource.RLIMIT_FSIZE, limits)
+
+    async def are_victims_named():
+        members = await store.get_member_health()
+        return tuple(member.name for member in members if member.state == "disk_error") == victims
+
+    async with cluster.create_store() as store, run_coordinator(store) as coordinator:
+        await coordinator.commit_entries(create_entry(1), create_entry(2))
+        set_file_size_limit(0)
+        coordinator.append_entries(SessionDeleted(1), *create_tokens(2, 0, 3))
+        await wait_until(are_victims_named)
+        if victims == NAMES:
+            assert (await read_health(store)).rejects_writes
+            assert coordinator.committed_count == 2
+        else:
+            await coordinator.commit_entries()
+        set_file_size_limit(resource.RLIM_INFINITY)
+        await coordinator.commit_entries()
+        await cluster.wait_until_healthy()
+        (session,) = await coordinator.log.load_tagged_sessions([1, 2])
+        assert (session.tag, session.token_ids) == (2, [0, 1, 2])
 
 
 async def test_reservation_outlasts_a_takeover_and_ends_with_the_answer(store):

@@ -11,9 +11,13 @@ from splitserve.cli.options import (
     PortOption,
     load_credentials,
     parse_list,
+    parse_size,
     run_node,
 )
 from splitserve.errors import UserError
+from splitserve.tokenlog.store_kind import DEFAULT_STORE_KIND, StoreKind
+
+MIN_QUOTA_BYTES = 2**20
 
 
 def run_log(
@@ -32,11 +36,17 @@ def run_log(
         int, typer.Option(min=1, max=65535, help="The port for other log nodes.")
     ] = 2380,
     credentials: CredentialsOption = None,
+    store: Annotated[
+        StoreKind, typer.Option(help="With journal, a log on etcd migrates to the journal.")
+    ] = DEFAULT_STORE_KIND,
+    quota: Annotated[
+        str | None, typer.Option(metavar="SIZE", help="Default: 64GiB, or 10GiB on etcd.")
+    ] = None,
     election_timeout: Annotated[
-        int, typer.Option(min=100, max=50_000, metavar="MS", help="Raft's election timeout.")
+        int, typer.Option(min=100, max=50_000, metavar="MS", help="etcd's election timeout.")
     ] = 300,
     defragment_interval: Annotated[
-        int, typer.Option(min=1, metavar="S", help="How often to erase free database pages.")
+        int, typer.Option(min=1, metavar="S", help="How often etcd erases its free pages.")
     ] = 3600,
     create: Annotated[
         bool, typer.Option("--create", help="Create the cluster if no member has data.")
@@ -59,18 +69,22 @@ def run_log(
         ),
     ] = False,
 ) -> None:
-    """Run a log node: an etcd member under a supervisor."""
+    """Run a node of the replicated token log."""
     from splitserve.tokenlog.etcd.member.config import MemberConfig, parse_members
-    from splitserve.tokenlog.etcd.member.supervisor import StartMode, supervise_member
+    from splitserve.tokenlog.node.server import serve_log
+    from splitserve.tokenlog.quorum.config import StartMode
 
     switches = {
         StartMode.CREATE: create,
-        StartMode.RESUME: trust_directory,
+        StartMode.TRUST_DIRECTORY: trust_directory,
         StartMode.FORCE_NEW_CLUSTER: force_new_cluster,
     }
     modes = [mode for mode, is_set in switches.items() if is_set]
     if len(modes) > 1:
         raise UserError("--create, --trust-directory and --force-new-cluster exclude each other")
+    quota_bytes = None if quota is None else parse_size(quota)
+    if quota_bytes is not None and quota_bytes < MIN_QUOTA_BYTES:
+        raise UserError(f"--quota is {quota}, but must be at least 1MiB")
     loaded_credentials = load_credentials(credentials)
     config = MemberConfig(
         name=name,
@@ -82,5 +96,6 @@ def run_log(
         credentials=loaded_credentials,
         election_timeout_ms=election_timeout,
         defragment_interval_s=defragment_interval,
+        quota_bytes=quota_bytes,
     )
-    run_node(supervise_member(config, modes[0] if modes else None))
+    run_node(serve_log(config, store, modes[0] if modes else StartMode.NORMAL))

@@ -26,7 +26,6 @@ from splitserve.cluster.processes import ProcessTable, wait_for_exit
 from splitserve.cluster.settings import ClusterOptions
 from splitserve.cluster.topology import Role, Topology, build_command, build_environment
 from splitserve.errors import UserError
-from splitserve.tokenlog.etcd.executable import find_etcd
 
 logger = logging.getLogger(__name__)
 
@@ -188,7 +187,6 @@ def open_launcher(directory: Path, options: ClusterOptions) -> Iterator[Launcher
         contextlib.closing(PortReservations()) as reservations,
     ):
         topology = prepare_directory(paths, options, reservations)
-        find_etcd()  # Installs etcd once, before three log nodes need it.
         cores = plan_cores(topology, sorted(os.sched_getaffinity(0)))
         with (
             contextlib.closing(_start_network(topology, cores, reservations)) as network,

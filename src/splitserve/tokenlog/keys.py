@@ -40,12 +40,14 @@ class KeySpace:
         self.batch_prefix = self.root + b"batch/"
         self.index_prefix = self.root + b"index/"
         self.chunk_prefix = self.root + b"chunk/"
+        self.id_prefix = self.root + b"id/"
+        self.session_prefix = self.root + b"session/"
 
     def get_batch_key(self, sequence: int) -> bytes:
         return self.batch_prefix + b"%016x" % sequence
 
     def get_id_prefix(self, id_digest: bytes) -> bytes:
-        return self.root + b"id/%s/" % id_digest.hex().encode()
+        return self.id_prefix + b"%s/" % id_digest.hex().encode()
 
     def get_id_key(self, id_digest: bytes, tag: int) -> bytes:
         return self.get_id_prefix(id_digest) + b"%016x" % tag
@@ -57,7 +59,7 @@ class KeySpace:
         return self.get_index_prefix(get_bucket(tag)) + b"%016x" % tag
 
     def get_session_prefix(self, tag: int) -> bytes:
-        return self.root + b"session/%016x/" % tag
+        return self.session_prefix + b"%016x/" % tag
 
     def get_header_key(self, tag: int) -> bytes:
         return self.get_session_prefix(tag) + b"header"

@@ -10,6 +10,7 @@ import pytest
 
 from splitserve.tokenlog.etcd.member.config import MemberConfig, parse_members
 from splitserve.tokenlog.etcd.member.peers import Stopped, serve_state
+from splitserve.tokenlog.store_kind import StoreKind
 from tests.tokenlog.harness import create_entry, create_store, reserve_port, run_coordinator
 
 BROWSER_HEADERS = [
@@ -48,7 +49,7 @@ def keyless_node_ports(tmp_path):
 
 async def test_running_node_refuses_browsers_on_both_ports(keyless_node_ports):
     async with (
-        create_store([f"127.0.0.1:{keyless_node_ports[0]}"]) as store,
+        create_store([f"127.0.0.1:{keyless_node_ports[0]}"], kind=StoreKind.ETCD) as store,
         run_coordinator(store) as coordinator,
     ):
         await coordinator.commit_entries(create_entry(1))

@@ -16,7 +16,7 @@ from splitserve.tokenlog.entries import SessionDeleted
 from splitserve.tokenlog.etcd.client import EtcdClient
 from splitserve.tokenlog.etcd.executable import find_etcd
 from splitserve.tokenlog.etcd.member.config import MemberConfig, parse_members
-from splitserve.tokenlog.etcd.member.directory import LogPosition, lock_directory
+from splitserve.tokenlog.etcd.member.directory import LogPosition
 from splitserve.tokenlog.etcd.member.peers import (
     Running,
     Stopped,
@@ -24,6 +24,8 @@ from splitserve.tokenlog.etcd.member.peers import (
     serve_state,
 )
 from splitserve.tokenlog.etcd.messages import RangeResponse, Response
+from splitserve.tokenlog.node.directory import lock_directory
+from splitserve.tokenlog.store_kind import StoreKind
 from tests.tokenlog.harness import (
     TIMEOUT_S,
     LogCluster,
@@ -82,7 +84,7 @@ async def test_log_position_matches_etcd(cluster):
         (status,) = await wait_until(client.get_statuses)
     cluster.kill_nodes(leader)
     with lock_directory(cluster.directory / leader) as directory:
-        assert directory.read_position() == (status.raft_term, status.raft_index)
+        assert directory.etcd.read_position() == (status.raft_term, status.raft_index)
 
 
 async def test_etcd_is_restarted_and_exits_with_its_supervisor(cluster):
@@ -132,15 +134,17 @@ async def test_ports_require_a_certificate_and_files_are_private(shared_cluster)
         ("--host=0.0.0.0", "--credentials is required"),
         ("--name=other", "--name 'other' is not in --members"),
         ("--members=a=127.0.0.1", "is not NAME=HOST:CLIENT_PORT:PEER_PORT"),
+        ("--quota=0", "must be at least 1MiB"),
         ("--trust-directory", "has no log to resume from"),
     ],
 )
-def test_invalid_arguments_are_reported(tmp_path, argument, expected_error):
+@pytest.mark.parametrize("kind", list(StoreKind), ids=str)
+def test_invalid_arguments_are_reported(tmp_path, kind, argument, expected_error):
     with contextlib.ExitStack() as stack:
         port, peer_port = reserve_port(stack), reserve_port(stack)
         command = [sys.executable, "-m", "splitserve", "log", "--name=a", f"--dir={tmp_path}"]
         command += [f"--port={port}", f"--peer-port={peer_port}"]
-        command += [f"--members=a=127.0.0.1:{port}:{peer_port}", argument]
+        command += [f"--members=a=127.0.0.1:{port}:{peer_port}", f"--store={kind}", argument]
         result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
     assert result.returncode == 1
     assert expected_error in result.stderr
@@ -181,7 +185,10 @@ def plain_etcd_url(tmp_path):
 async def test_plain_etcd_takes_bursts_and_keeps_its_history(plain_etcd_url):
     opened = [create_entry(0, 600_000), *(create_entry(tag, 10) for tag in range(1, 300))]
     tokens = [entry for tag in range(300) for entry in create_tokens(tag, 0, 20)]
-    async with create_store([plain_etcd_url]) as store, run_coordinator(store) as coordinator:
+    async with (
+        create_store([plain_etcd_url], kind=StoreKind.ETCD) as store,
+        run_coordinator(store) as coordinator,
+    ):
         client = store.client
         assert await wait_until(client.get_leader_name) == "default"
         await coordinator.commit_entries(*opened, *tokens)

@@ -14,9 +14,9 @@ from splitserve.tokenlog.etcd.executable import (
     read_supported_version,
 )
 from splitserve.tokenlog.etcd.member.config import MemberConfig, parse_members
-from splitserve.tokenlog.etcd.member.directory import lock_directory
 from splitserve.tokenlog.etcd.member.peers import check_cluster_version
 from splitserve.tokenlog.etcd.member.process import build_environment
+from splitserve.tokenlog.node.directory import lock_directory
 from tests.tokenlog.harness import NAMES, create_entry, run_coordinator, wait_until
 
 
@@ -92,8 +92,8 @@ async def test_previous_data_outlives_interrupted_rejoins(cluster):
     cluster.kill_nodes(*NAMES)
     with lock_directory(cluster.directory / "log-0") as directory:
         for _ in range(2):
-            directory.reset_as_learner()
-            directory.data_path.mkdir()  # A partial copy.
+            directory.etcd.reset_as_learner()
+            directory.etcd.data_path.mkdir()  # A partial copy.
     for name in ("log-1", "log-2"):
         cluster.wipe_directory(name)
         cluster.start_node(name)

@@ -2,15 +2,22 @@
 
 import asyncio
 import random
+import time
 
 import pytest
 
-from splitserve.tokenlog.election import TAKEOVER_TIMEOUT_S
+from splitserve.tokenlog.election import TAKEOVER_TIMEOUT_S, win_election
 from splitserve.tokenlog.etcd.client import EtcdError
 from splitserve.tokenlog.etcd.messages import Response
 from splitserve.tokenlog.keys import KeySpace
 from splitserve.tokenlog.store import LeadershipLostError
-from tests.tokenlog.harness import TIMEOUT_S, create_entry, create_tokens, run_coordinator
+from tests.tokenlog.harness import (
+    TIMEOUT_S,
+    Coordinator,
+    create_entry,
+    create_tokens,
+    run_coordinator,
+)
 
 
 async def test_lost_responses_and_late_duplicates_have_no_effect(store, client, monkeypatch):
@@ -50,3 +57,15 @@ async def test_leader_of_release_0_1_0_is_detected_by_its_leader_record(store, c
     await write_leader_record()  # That leader is fenced only by the term's first transaction.
     with pytest.raises(LeadershipLostError):
         await writer.confirm_term()
+
+
+async def test_standby_does_not_count_its_own_pause(store):
+    result = await win_election(store, "node")
+    standby = asyncio.create_task(win_election(store, "standby"))
+    await asyncio.sleep(0.1)
+    time.sleep(TAKEOVER_TIMEOUT_S)
+    await asyncio.sleep(0.1)
+    coordinator = Coordinator(store, result, 3600)
+    await coordinator.commit_entries(create_entry(1))
+    for task in (standby, coordinator.task):
+        assert task.cancel()

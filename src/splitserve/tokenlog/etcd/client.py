@@ -81,7 +81,7 @@ class EtcdClient:
         response_type: type[ResponseT],
         *,
         timeout_s: float = REQUEST_TIMEOUT_S,
-        hedge_delay_s: float = HEDGE_DELAY_S,
+        hedge_delay_s: float | None = None,
     ) -> ResponseT:
         """Return the first successful response to `request`, which must be safe to repeat.
 
@@ -104,7 +104,7 @@ class EtcdClient:
                 attempts[asyncio.create_task(self._post_json(url, path, body, response_type))] = url
                 completed, _ = await asyncio.wait(
                     attempts,
-                    timeout=min(hedge_delay_s, remaining_s),
+                    timeout=min(hedge_delay_s or HEDGE_DELAY_S, remaining_s),
                     return_when=asyncio.FIRST_COMPLETED,
                 )
                 for attempt in completed:

@@ -36,9 +36,9 @@ async def read_current_keys(client: EtcdClient, *keys: bytes) -> list[KeyValue |
 
 
 async def read_selections(
-    client: EtcdClient, selections: Sequence[Request], revision: int, confirm: bool = True
+    client: EtcdClient, selections: Sequence[Request], revision: int = 0, confirm: bool = True
 ) -> list[list[KeyValue]]:
-    """Any member that has applied `revision` can answer, and none can answer with stale data."""
+    """Read at `revision`, or with 0 at each member's latest one."""
     results = []
     for group in split_sequence(selections, MAX_OPERATION_COUNT):
         results += await _read_group(client, group, revision, confirm)

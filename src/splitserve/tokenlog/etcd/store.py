@@ -11,7 +11,6 @@ from splitserve.tokenlog.etcd.client import EtcdClient
 from splitserve.tokenlog.etcd.executable import check_server_versions
 from splitserve.tokenlog.etcd.health import read_member_health
 from splitserve.tokenlog.etcd.messages import (
-    RangeResponse,
     Request,
     Response,
     get_prefix_end,
@@ -69,8 +68,7 @@ class EtcdStore:
         return writer
 
     async def get_revision(self) -> int:
-        response = await self.client.send_request("kv/range", select_key(self._keys.term), Response)
-        return response.header.revision
+        return await _read_revision(self.client)
 
     async def read_ranges(
         self, ranges: Sequence[KeyRange], revision: int, confirm: bool = True
@@ -132,5 +130,11 @@ async def scan_cluster_names(client: EtcdClient) -> set[str]:
 
 
 async def _list_keys(client: EtcdClient, selection: Request) -> list[bytes]:
-    response = await client.send_request("kv/range", selection | {"keys_only": True}, RangeResponse)
-    return [item.key for item in response.kvs]
+    revision = await _read_revision(client)
+    (items,) = await read_selections(client, [selection | {"keys_only": True}], revision)
+    return [item.key for item in items]
+
+
+async def _read_revision(client: EtcdClient) -> int:
+    response = await client.send_request("kv/range", select_key(ROOT_PREFIX), Response)
+    return response.header.revision

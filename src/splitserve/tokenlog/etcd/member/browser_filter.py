@@ -7,6 +7,7 @@ from taking effect. So etcd listens on private Unix sockets, and the supervisor 
 import asyncio
 import contextlib
 import email.parser
+import weakref
 from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -37,6 +38,7 @@ async def serve_filtered_port(ip_address: str, port: int, socket_path: Path) -> 
     """Relay each connection to `socket_path`, unless its first request is from a browser."""
 
     async def relay_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        writers.add(writer)
         with (
             contextlib.closing(writer),
             contextlib.suppress(OSError, EOFError, asyncio.LimitOverrunError),
@@ -52,9 +54,14 @@ async def serve_filtered_port(ip_address: str, port: int, socket_path: Path) -> 
                 _copy_stream(reader, etcd_writer), _copy_stream(etcd_reader, writer)
             )
 
-    # Relayed connections end when etcd exits.
-    with contextlib.closing(await asyncio.start_server(relay_connection, ip_address, port)):
+    writers = weakref.WeakSet[asyncio.StreamWriter]()
+    server = await asyncio.start_server(relay_connection, ip_address, port)
+    try:
         yield
+    finally:
+        server.close()
+        for writer in writers:  # So that their clients reach the port's next server.
+            writer.close()
 
 
 async def _copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

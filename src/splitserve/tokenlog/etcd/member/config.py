@@ -31,6 +31,7 @@ class MemberConfig:
     credentials: Credentials | None
     election_timeout_ms: int
     defragment_interval_s: int
+    quota_bytes: int | None = None  # None selects the store's default.
 
     def __post_init__(self) -> None:
         require_credentials(self.host, self.credentials)

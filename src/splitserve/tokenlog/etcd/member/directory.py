@@ -1,22 +1,17 @@
-"""A log node's directory, and the position of the Raft log in it.
+"""etcd's files in a log node's directory, and the position of the Raft log in them.
 
 The position comes from etcd's write-ahead log (WAL) files. Starting etcd to ask for it is unsafe,
 because a running member dials its peers and votes.
 """
 
-import fcntl
 import os
 import shutil
 import struct
 from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
-from splitserve.errors import UserError, check_format_version
-
-FORMAT_VERSION = 1
-_VERSION_PREFIX = "format-v"  # The version is in the name of an empty file, which cannot be torn.
+PEER_CA_NAME = "peer-ca.pem"
 _FRAME_HEADER = struct.Struct("<Q")
 _ENTRY_RECORD = 2
 _SNAPSHOT_RECORD = 5
@@ -32,12 +27,30 @@ class LogPosition(NamedTuple):
 class MemberDirectory:
     def __init__(self, path: Path, descriptor: int) -> None:
         self.data_path = path.absolute() / "etcd"
+        self._peer_ca_path = path / PEER_CA_NAME
         self._previous_path = path / "etcd.previous"
         self._learner_marker = path / "learner"
         self._descriptor = descriptor
 
     def is_empty(self) -> bool:
         return not (self._previous_path.exists() or any(self.data_path.glob("member/wal/*.wal")))
+
+    def list_paths(self) -> list[Path]:
+        paths = self._peer_ca_path, self._previous_path, self.data_path, self._learner_marker
+        return [path for path in paths if path.exists()]
+
+    def delete_files(self) -> None:
+        for path in self.list_paths():
+            if path.is_dir():
+                shutil.rmtree(path)
+            else:
+                path.unlink()
+
+    def get_database_size(self) -> int:
+        try:
+            return (self.data_path / "member/snap/db").stat().st_size
+        except FileNotFoundError:
+            return 0
 
     def has_snapshot(self) -> bool:
         return any(self.data_path.glob("member/snap/*.snap"))
@@ -82,35 +95,6 @@ class MemberDirectory:
             return max(_read_last_positions(self.data_path / "member" / "wal"), default=None)
         except OSError:
             return None
-
-
-@contextmanager
-def lock_directory(path: Path) -> Iterator[MemberDirectory]:
-    try:
-        path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        descriptor = os.open(path, os.O_RDONLY)
-    except OSError as error:
-        raise UserError(f"cannot open --dir {path}: {error.strerror}") from error
-    try:
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise UserError(f"--dir {path} is in use by another log node") from None
-        _record_format_version(path)
-        yield MemberDirectory(path, descriptor)
-    finally:
-        os.close(descriptor)
-
-
-def _record_format_version(path: Path) -> None:
-    """Refuse another version, whose log would be misread, or replaced as if it were empty."""
-    for marker in path.glob(f"{_VERSION_PREFIX}*"):
-        version = marker.name.removeprefix(_VERSION_PREFIX)
-        check_format_version(f"--dir {path}", version, FORMAT_VERSION)
-    try:
-        (path / f"{_VERSION_PREFIX}{FORMAT_VERSION}").touch(mode=0o600)
-    except OSError as error:
-        raise UserError(f"cannot write to --dir {path}: {error.strerror}") from error
 
 
 def _read_last_positions(wal_directory: Path) -> Iterator[LogPosition]:

@@ -6,6 +6,7 @@ While its etcd is stopped, a supervisor serves its log position on the member's 
 import asyncio
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager
+from http import HTTPStatus
 
 import aiohttp
 import msgspec
@@ -33,6 +34,10 @@ class Stopped(msgspec.Struct, frozen=True):
 
 class Running(msgspec.Struct, frozen=True):
     has_history: bool  # Whether the cluster has ever committed a write.
+
+
+class Journal:
+    """The node runs the quorum journal. To an etcd supervisor, it is unreachable."""
 
 
 MemberState = Stopped | Running | None  # None if unreachable.
@@ -68,13 +73,15 @@ def select_resuming_members(states: Mapping[str, MemberState]) -> set[str]:
 
 
 @asynccontextmanager
-async def serve_state(config: MemberConfig, state: Stopped) -> AsyncIterator[None]:
+async def serve_state(config: MemberConfig, state: Stopped | Journal) -> AsyncIterator[None]:
     is_current = True
 
     async def handle_request(request: web.BaseRequest) -> web.Response:
         if not config.credentials and is_browser_request(request.headers.items()):
             return web.Response(status=403)
         if is_current and request.path == _STATE_PATH.format(name=config.name):
+            if isinstance(state, Journal):
+                return web.Response(status=HTTPStatus.GONE)
             return web.Response(body=msgspec.json.encode(state))
         response = web.Response(status=503)
         response.force_close()  # So that the sender's next request can reach etcd.
@@ -100,6 +107,18 @@ async def probe_peers(
         if name != config.name
     }
     return dict(zip(probes, await asyncio.gather(*probes.values()), strict=True))
+
+
+async def has_journal_peer(session: aiohttp.ClientSession, config: MemberConfig) -> bool:
+    async def is_journal(name: str) -> bool:
+        url = config.members[name].peer_url + _STATE_PATH.format(name=name)
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_S), session.get(url) as response:
+                return response.status == HTTPStatus.GONE
+        except (aiohttp.ClientError, OSError):
+            return False
+
+    return any(await asyncio.gather(*map(is_journal, config.members.keys() - {config.name})))
 
 
 async def check_cluster_version(

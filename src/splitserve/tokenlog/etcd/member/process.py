@@ -20,9 +20,12 @@ from splitserve.rpc.tls import Credentials
 from splitserve.tokenlog.etcd.executable import EtcdVersion
 from splitserve.tokenlog.etcd.member.browser_filter import serve_filtered_port
 from splitserve.tokenlog.etcd.member.config import MemberConfig
+from splitserve.tokenlog.etcd.member.directory import PEER_CA_NAME
 
 STOP_TIMEOUT_S = 1.0
 PORT_RELEASE_TIMEOUT_S = 2.0
+# Sessions may use 80%. A log that filled an earlier release's 8 GiB becomes writable again.
+DEFAULT_QUOTA_BYTES = 10 * 2**30
 _PR_SET_PDEATHSIG = 1
 
 Flags = Mapping[str, object]
@@ -33,8 +36,6 @@ _FIXED_FLAGS: Flags = {
     "strict-reconfig-check": "false",
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "10s",
-    # Sessions may use 80%. A log that filled an earlier release's 8 GiB becomes writable again.
-    "quota-backend-bytes": 10 * 2**30,
     # These bound etcd's memory, and how long deleted prompts remain in the write-ahead log.
     "snapshot-count": 5000,
     "max-wals": 1,
@@ -119,6 +120,7 @@ def _build_member_flags(config: MemberConfig) -> Flags:
         "name": config.name,
         "advertise-client-urls": config.address.client_url,
         "initial-advertise-peer-urls": config.address.peer_url,
+        "quota-backend-bytes": config.quota_bytes or DEFAULT_QUOTA_BYTES,
         "election-timeout": config.election_timeout_ms,
         "heartbeat-interval": config.election_timeout_ms // 10,
     }
@@ -134,7 +136,7 @@ def _build_member_flags(config: MemberConfig) -> Flags:
 
 def _write_peer_ca_file(directory: Path, credentials: Credentials) -> Path:
     """Return a file with only the log's CA. With `ca.pem`, a coordinator could act as a member."""
-    path = directory.absolute() / "peer-ca.pem"
+    path = directory.absolute() / PEER_CA_NAME
     certificate = credentials.read_ca_certificate("log").encode()
     if not path.exists() or path.read_bytes() != certificate:  # A restart needs no free space.
         path.write_bytes(certificate)

@@ -24,7 +24,7 @@ from splitserve.tokenlog.etcd.executable import find_etcd, read_supported_versio
 from splitserve.tokenlog.etcd.member import peers
 from splitserve.tokenlog.etcd.member.administration import POLL_INTERVAL_S, MemberAdministrator
 from splitserve.tokenlog.etcd.member.config import MemberConfig
-from splitserve.tokenlog.etcd.member.directory import MemberDirectory, lock_directory
+from splitserve.tokenlog.etcd.member.directory import MemberDirectory
 from splitserve.tokenlog.etcd.member.integrity import IntegrityChecker
 from splitserve.tokenlog.etcd.member.process import Flags, run_etcd, wait_for_ports
 
@@ -46,25 +46,26 @@ class StartMode(enum.Enum):
     FORCE_NEW_CLUSTER = "resuming with the existing data as the only member"
 
 
-async def supervise_member(config: MemberConfig, requested_mode: StartMode | None) -> None:
+async def supervise_member(
+    config: MemberConfig, directory: MemberDirectory, requested_mode: StartMode | None
+) -> None:
     """`CREATE` applies only if no member has data. Other requested modes bypass all checks."""
     client_urls = [address.client_url for address in config.members.values()]
-    with lock_directory(config.directory) as directory:
-        async with contextlib.AsyncExitStack() as stack:
-            enter_context, credentials = stack.enter_async_context, config.credentials
-            session = await enter_context(create_http_session(credentials))
-            cluster = await enter_context(EtcdClient(client_urls, credentials))
-            clients = {
-                name: await enter_context(EtcdClient([address.client_url], credentials))
-                for name, address in config.members.items()
-            }
-            administrator = MemberAdministrator(config, cluster, clients[config.name])
-            checker = IntegrityChecker(config, administrator, cluster, clients, session)
-            supervisor = _Supervisor(config, directory, administrator, checker, session)
-            try:
-                await supervisor.run(requested_mode)
-            except ExceptionGroup as errors:
-                raise get_first_error(errors) from None
+    async with contextlib.AsyncExitStack() as stack:
+        enter_context, credentials = stack.enter_async_context, config.credentials
+        session = await enter_context(create_http_session(credentials))
+        cluster = await enter_context(EtcdClient(client_urls, credentials))
+        clients = {
+            name: await enter_context(EtcdClient([address.client_url], credentials))
+            for name, address in config.members.items()
+        }
+        administrator = MemberAdministrator(config, cluster, clients[config.name])
+        checker = IntegrityChecker(config, administrator, cluster, clients, session)
+        supervisor = _Supervisor(config, directory, administrator, checker, session)
+        try:
+            await supervisor.run(requested_mode)
+        except ExceptionGroup as errors:
+            raise get_first_error(errors) from None
 
 
 class _Supervisor:

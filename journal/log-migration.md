@@ -1,0 +1,45 @@
+# Migrating the token log from etcd to the journal
+
+## Problem
+
+Release 0.1.0 stored its sessions in etcd. Its command lines must keep working, so nothing tells a node or a
+coordinator which store to expect, and a node has only the two ports that etcd occupies. The three
+directories are on three hosts. One may be old, empty or damaged, and any process may crash.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Each node converts its own bbolt file offline | Rejected. The database can lag the WAL, a single directory may be rolled back, and bbolt has no checksums. It would need a second implementation of all that the supervisor already decides |
+| The coordinator copies from one store to the other | Rejected. Both stores would need ports at once, and the coordinator cannot erase the nodes' files |
+| One node imports, and the others copy from it | Rejected. For a while the journal would have one copy, and the nodes would have to elect the importer |
+| **Start etcd as before, seal it, and let every node import** | Chosen. The supervisor repairs a bad directory first, two members confirm each read, and there are three verified copies before any node leaves etcd |
+
+None of the rejected options was built, so they have no measurements.
+
+## Why each step exists
+
+| Step | Without it |
+|---|---|
+| A node renews its ready key, and the sealer requires a change of all three within 1 s | A node that returned to 0.1.0 would leave a stale key, and the sealed log would wait for it forever |
+| The seal waits for version 1 leader records to stop changing | The runbook of 0.1.0 upgrades the log nodes first. The third one would stop the service while the other hosts still run 0.1.0 |
+| The seal rewrites those records in version 2 | A coordinator of 0.1.0 knows no seal, and could commit tokens after the copy |
+| The seal deletes the heartbeat keys, and no term starts while it exists | The same for this release's coordinators |
+| The copy is built in `journal.import`, then renamed | A partial copy could pass for a whole one |
+| Renaming `format-v1` to `format-v2` is a node's commit point | 0.1.0 could start the sealed etcd beside a journal that has newer data |
+| A journal node answers 410 on its peer port | The last node would wait forever for an etcd quorum that has left. So would a directory restored from before the migration |
+| An empty node asks its peers before it starts a store | It would start an empty journal, and the other two would take that as the end of the migration |
+
+A first design let an empty node start the journal at once and return to etcd if a peer ran it. After a
+total restart with one directory from before the migration, two intact nodes that were still opening their
+databases could have taken themselves for empty. Asking first has no such race. Its cost is that the peer
+port stays in use, although the journal needs only one port.
+
+etcd 3.4 visits every key of a range, even with a limit, so paging through one range takes quadratic time.
+The copy cuts the key space at each bucket and at every 64th session. The ranges are adjacent, so a key that
+no index names is copied too.
+
+## Limits
+
+Sessions pause from the seal until the journal runs, and in that time all three nodes are needed, as after
+any total restart. There is no migration back to etcd.

@@ -1,0 +1,158 @@
+"""Runs a log node on the requested store. A log on etcd migrates to the journal first."""
+
+import asyncio
+import logging
+import shutil
+import time
+from urllib.parse import urlsplit
+
+import aiohttp
+
+from splitserve.errors import UserError, get_first_error
+from splitserve.tokenlog.etcd.client import EtcdClient, create_http_session
+from splitserve.tokenlog.etcd.member import peers, supervisor
+from splitserve.tokenlog.etcd.member.config import MemberConfig
+from splitserve.tokenlog.etcd.member.process import wait_for_ports
+from splitserve.tokenlog.node.directory import (
+    ETCD_FORMAT_VERSION,
+    FORMAT_VERSION,
+    LogDirectory,
+    lock_directory,
+)
+from splitserve.tokenlog.node.migration import Migration
+from splitserve.tokenlog.quorum.client import probe_node
+from splitserve.tokenlog.quorum.config import DEFAULT_QUOTA_BYTES, NodeConfig, StartMode
+from splitserve.tokenlog.quorum.directory import NodeDirectory, has_data
+from splitserve.tokenlog.quorum.server import run_log_node
+from splitserve.tokenlog.store_kind import StoreKind
+from splitserve.tokenlog.waiting import wait_for_first
+
+logger = logging.getLogger(__name__)
+
+POLL_INTERVAL_S = 0.1
+WARNING_INTERVAL_S = 5.0
+
+_ETCD_START_MODES = {
+    StartMode.NORMAL: None,
+    StartMode.CREATE: supervisor.StartMode.CREATE,
+    StartMode.TRUST_DIRECTORY: supervisor.StartMode.RESUME,
+    StartMode.FORCE_NEW_CLUSTER: supervisor.StartMode.FORCE_NEW_CLUSTER,
+}
+
+
+async def serve_log(config: MemberConfig, store_kind: StoreKind, mode: StartMode) -> None:
+    with lock_directory(config.directory) as directory:
+        is_empty = directory.etcd.is_empty() and not has_data(directory.journal_path)
+        if is_empty and mode in (StartMode.TRUST_DIRECTORY, StartMode.FORCE_NEW_CLUSTER):
+            raise UserError(f"--dir {config.directory} has no log to resume from")
+        if store_kind is StoreKind.ETCD:
+            if directory.is_journal or directory.journal_path.exists():
+                raise UserError(
+                    f"--dir {config.directory} holds a journal, which cannot return to etcd; "
+                    "use --store journal, or another --dir"
+                )
+            await _run_etcd(config, directory, mode)
+        else:
+            if not directory.is_journal:
+                mode = await _prepare_journal(config, directory, mode)
+                directory.set_format_version(FORMAT_VERSION)
+            await _run_journal(config, directory, mode)
+
+
+async def _run_etcd(config: MemberConfig, directory: LogDirectory, mode: StartMode) -> None:
+    directory.set_format_version(ETCD_FORMAT_VERSION)
+    await supervisor.supervise_member(config, directory.etcd, _ETCD_START_MODES[mode])
+
+
+async def _prepare_journal(
+    config: MemberConfig, directory: LogDirectory, mode: StartMode
+) -> StartMode:
+    """Wait until no log depends on etcd, and return the journal's start mode."""
+    client_urls = [address.client_url for address in config.members.values()]
+    async with (
+        create_http_session(config.credentials) as session,
+        EtcdClient(client_urls, config.credentials) as client,
+    ):
+        if await peers.has_journal_peer(session, config):
+            if mode is StartMode.FORCE_NEW_CLUSTER:
+                raise UserError(
+                    f"--dir {config.directory} holds a log on etcd, but another node runs the "
+                    "journal; to replace that journal, stop the other nodes and empty their --dir"
+                )
+        elif not directory.etcd.is_empty() or await _do_peers_use_etcd(session, config):
+            await wait_for_first(
+                _run_etcd(config, directory, mode),
+                Migration(config, directory, client).run(),
+                _wait_for_journal_peer(session, config),  # Then etcd may have no quorum anymore.
+            )
+    # A verified copy permits creation, because etcd may have had no log at all. The recovery
+    # flags have been applied to etcd, and must not be applied a second time.
+    may_create = mode is StartMode.CREATE or directory.journal_path.exists()
+    return StartMode.CREATE if may_create else StartMode.NORMAL
+
+
+async def _do_peers_use_etcd(session: aiohttp.ClientSession, config: MemberConfig) -> bool:
+    """An empty directory does not show which store the other nodes use."""
+    await wait_for_ports(config)
+    warning_time = time.monotonic() + WARNING_INTERVAL_S
+    async with peers.serve_state(config, peers.Stopped(None)):
+        while not await peers.has_journal_peer(session, config):
+            states = await peers.probe_peers(session, config)
+            if any(state and state.has_history for state in states.values()):
+                return True
+            missing_names = ", ".join(name for name, state in states.items() if state is None)
+            if not missing_names:
+                break
+            if time.monotonic() > warning_time:
+                warning_time = time.monotonic() + WARNING_INTERVAL_S
+                logger.warning(
+                    "%s has no data, and gets no response from the peer port of %s. Start the "
+                    "missing nodes, with an empty --dir if necessary",
+                    config.name,
+                    missing_names,
+                )
+            await asyncio.sleep(POLL_INTERVAL_S)
+    return False
+
+
+async def _wait_for_journal_peer(session: aiohttp.ClientSession, config: MemberConfig) -> None:
+    while not await peers.has_journal_peer(session, config):
+        await asyncio.sleep(POLL_INTERVAL_S)
+
+
+async def _run_journal(config: MemberConfig, directory: LogDirectory, mode: StartMode) -> None:
+    journal_config = NodeConfig(
+        name=config.name,
+        directory=directory.journal_path,
+        host=config.host,
+        port=config.client_port,
+        members={name: urlsplit(item.client_url).netloc for name, item in config.members.items()},
+        credentials=config.credentials,
+        quota_bytes=config.quota_bytes or DEFAULT_QUOTA_BYTES,
+        start_mode=mode,
+    )
+    await wait_for_ports(config)
+    try:
+        async with peers.serve_state(config, peers.Journal()), asyncio.TaskGroup() as tasks:
+            if directory.etcd.list_paths():
+                tasks.create_task(_erase_etcd_files(journal_config, directory))
+            await run_log_node(journal_config)
+    except ExceptionGroup as errors:
+        raise get_first_error(errors) from None
+
+
+async def _erase_etcd_files(config: NodeConfig, directory: LogDirectory) -> None:
+    """Erase them once this node has compared each journal log with its peers' copies."""
+
+    async def is_voter(log_name: str) -> bool:
+        status = await probe_node(config.members[config.name], log_name, config.credentials)
+        return status is not None and status.replica.is_voter
+
+    while True:
+        log_names = NodeDirectory(config.directory).list_log_names()
+        if log_names and all(await asyncio.gather(*map(is_voter, log_names))):
+            break
+        await asyncio.sleep(POLL_INTERVAL_S)
+    await asyncio.to_thread(shutil.rmtree, directory.import_path, ignore_errors=True)
+    await asyncio.to_thread(directory.etcd.delete_files)
+    logger.info("the log has migrated to the journal, and etcd's files are erased")
