@@ -17,6 +17,7 @@ from splitserve.cli.options import AliasOption, ChatTemplateFileOption, parse_si
 from splitserve.cluster.faults import Action, inject_fault
 from splitserve.errors import UserError
 from splitserve.placement.replication import Replication
+from splitserve.tokenlog.store_kind import StoreKind
 
 app = typer.Typer(help="Run a cluster on this machine and inject faults.", no_args_is_help=True)
 
@@ -66,6 +67,7 @@ def run_cluster(
     ] = None,
     alias: AliasOption = None,
     chat_template_file: ChatTemplateFileOption = None,
+    log_store: Annotated[StoreKind | None, Option(help="The log nodes' --store.")] = None,
     stop_on_eof: Annotated[
         bool, Option("--stop-on-eof", help="Stop when standard input closes. For parent programs.")
     ] = False,
@@ -94,6 +96,7 @@ def run_cluster(
         replication=replication,
         fixed_deadline=fixed_deadline,
         link_delay=link_delay,
+        log_store=log_store,
         alias=alias,
         chat_template_file=str(chat_template_file.absolute()) if chat_template_file else None,
     )

@@ -133,6 +133,7 @@ def _build_role_flags(topology: Topology, paths: ClusterPaths, node: Node) -> di
             return {
                 "name": node.name,
                 "dir": paths.nodes / node.name,
+                "store": settings.log_store,
                 "peer-port": node.ports[1].listen,
                 "members": ",".join(
                     f"{peer.name}={peer.address}:{peer.ports[1].advertised}"
