@@ -1,5 +1,6 @@
 """The routes of OpenAI's Responses API. A response is a chat session with another encoding."""
 
+import asyncio
 from functools import partial
 
 import msgspec
@@ -29,6 +30,8 @@ from splitserve.model.messages import Message
 from splitserve.model.request_fields import parse_object
 from splitserve.model.tokenizer import Tokenizer
 from splitserve.protocol.session import SessionRequest
+
+CONCURRENT_FETCH_COUNT = 32  # Each read of an ended response waits for the token log.
 
 
 class ResponseRoutes:
@@ -141,13 +144,22 @@ class ResponseRoutes:
 
     async def _fetch_items(self, request: Request, item_ids: list[str]) -> dict[str, Json]:
         """Return by id the output items of the responses that `item_ids` belong to."""
+
+        async def fetch_output(response_id: str) -> list[Json]:
+            reader = await self._fetch_ended_response(
+                request, response_id, "input", "item_not_found"
+            )
+            return await _read_output(reader)
+
         items: dict[str, Json] = {}
+        response_ids = list(dict.fromkeys(filter(None, map(get_item_response_id, item_ids))))
+        for start in range(0, len(response_ids), CONCURRENT_FETCH_COUNT):
+            fetches = map(fetch_output, response_ids[start : start + CONCURRENT_FETCH_COUNT])
+            for output in await asyncio.gather(*fetches, return_exceptions=True):
+                if isinstance(output, BaseException):  # Only now, so no fetch outlives the request.
+                    raise output
+                items |= {item["id"]: item for item in output}
         for item_id in item_ids:
-            if item_id not in items and (response_id := get_item_response_id(item_id)):
-                reader = await self._fetch_ended_response(
-                    request, response_id, "input", "item_not_found"
-                )
-                items |= {item["id"]: item for item in await _read_output(reader)}
             if item_id not in items:
                 message = (
                     f"input refers to {item_id[:100]!r}, which is no item of a stored response"
