@@ -13,7 +13,7 @@ import numpy as np
 from splitserve.protocol import worker as messages
 from splitserve.protocol.peer import ToWorker
 from splitserve.rpc.endpoint import Endpoint
-from splitserve.tensor.graph import hash_graph
+from splitserve.tensor.device import KvLayout
 from splitserve.tensor.self_test import EXPECTED_DIGEST
 from splitserve.worker.kv.blocks import BlockTable
 
@@ -23,7 +23,10 @@ PIPELINE_TIME_S = 0.045
 
 class StandInGroup:
     def __init__(self, placement, credentials):
-        self.table = BlockTable(placement.block_count, placement.block_size, change_count=1)
+        self.layer_count = placement.layer_ranges[-1][1]
+        layout = KvLayout(placement.block_count, placement.block_size, self.layer_count, 1, 4)
+        self.table = BlockTable(layout, change_count=1)
+        self.table.set_hosted_layers(frozenset(range(self.layer_count)))
         self.workers_by_id = {}
         self.pending_step_ids = {}
         self._pipeline_time_s = 0
@@ -55,8 +58,8 @@ class StandInGroup:
         asyncio.get_running_loop().call_later(self._pipeline_time_s, send_result)
 
     def extend_block(self, block, valid_length):
-        lengths = self.table.blocks["valid_length"]
-        lengths[block] = max(lengths[block], valid_length)
+        lengths = self.table.pages.valid_lengths
+        lengths[:, block] = max(lengths[0, block], valid_length)
         self.table.mark_changed(block)
 
     def _end_preload(self):
@@ -68,7 +71,7 @@ class StandInWorker:
         self.endpoint = Endpoint(ToWorker, credentials)
         self.scheduler = None
         self._group = group
-        self._graphs = []
+        self._assignment = messages.AssignLayers(0, [])
         self._configuration_version = 0
 
     def handle_open(self, connection):
@@ -81,6 +84,8 @@ class StandInWorker:
         if envelope.request_id:
             reply = self._answer_request(connection, envelope.message)
             connection.send_reply(envelope.request_id, reply)
+        elif isinstance(assignment := envelope.message, messages.AssignLayers):
+            self._assignment = max(assignment, self._assignment, key=lambda item: item.version)
         elif connection is self.scheduler:
             self._apply_command(envelope.message)
 
@@ -88,9 +93,9 @@ class StandInWorker:
         match request:
             case messages.Hello():
                 incarnation = self.endpoint.incarnation
-                return messages.WorkerInfo(incarnation, 1, 0, EXPECTED_DIGEST, {}, "", self._graphs)
-            case messages.RegisterGraph(graph):
-                self._graphs = [hash_graph(graph)]
+                return messages.WorkerInfo(
+                    incarnation, 1, 0, EXPECTED_DIGEST, {}, "", self._group.layer_count, True
+                )
             case messages.AttachScheduler(term) if term >= self._configuration_version >> 40:
                 self.scheduler = connection
         return messages.Done()
@@ -115,7 +120,9 @@ class StandInWorker:
                         table.clear_block(block)
 
     def _build_report(self, poll):
-        table = self._group.table
+        table, served = self._group.table, self._assignment.served
+        residency = np.zeros(self._group.layer_count, np.uint8)
+        residency[served] = messages.Residency.MEMORY
         return messages.Report(
             poll_id=poll.poll_id,
             configuration_version=self._configuration_version,
@@ -129,4 +136,7 @@ class StandInWorker:
             probed_by=[],
             step_count=0,
             overrun_count=0,
+            assignment_version=self._assignment.version,
+            served_layers=None if poll.since else served,
+            residency=residency.tobytes(),
         )

@@ -12,11 +12,15 @@ from splitserve.cluster.paths import ClusterPaths
 from splitserve.errors import UserError
 from splitserve.model.digest_cache import get_cached_digest
 from splitserve.user_cache import get_cache_directory
-from splitserve.worker.checkpoint.file import CHECKPOINT_PATH
-from splitserve.worker.weights.blob_store import BlobStore
+from splitserve.worker.block_store.file import FILE_PATH
+from splitserve.worker.disk.reader import ALIGNMENT
 from tests.formats import contents
 from tests.formats.contents import SAMPLE_DIRECTORY
-from tests.worker.stored_blocks import read_checkpoint
+from tests.worker.stored_blocks import (
+    load_blob,
+    open_blob_store,
+    read_checkpoint,
+)
 
 JSON_VERSION_CHANGE = (b'"format_version": 1', b'"format_version": 99')
 
@@ -33,9 +37,9 @@ def expect_version_error(path):
 
 
 @pytest.mark.parametrize(("name", "expected"), [("blobs-v1", contents.BLOB), ("blobs-v99", None)])
-def test_weight_cache(tmp_path, name, expected):
+async def test_weight_cache(tmp_path, name, expected):
     shutil.copytree(SAMPLE_DIRECTORY / "blobs-v1", tmp_path / name)
-    assert BlobStore(tmp_path, 2**20).load_blob(blake3(contents.BLOB).hexdigest()) == expected
+    assert await load_blob(open_blob_store(tmp_path), blake3(contents.BLOB).hexdigest()) == expected
 
 
 @pytest.mark.parametrize(
@@ -48,7 +52,7 @@ def test_digest_cache(tmp_path, monkeypatch, name, expected):
 
 
 def test_kv_checkpoint(tmp_path):
-    path = tmp_path / CHECKPOINT_PATH
+    path = tmp_path / FILE_PATH
     copy_sample("checkpoint-v2", path)
     assert read_checkpoint(tmp_path, contents.KV_LAYOUT) == contents.KV_BLOCKS
     # Version 1 has no content digests, so its blocks could not be checked.
@@ -58,7 +62,7 @@ def test_kv_checkpoint(tmp_path):
     ]:
         copy_sample(name, path, version_change)
         assert read_checkpoint(tmp_path, contents.KV_LAYOUT) == []
-        assert not any(data in path.read_bytes() for _, data in contents.KV_BLOCKS)
+        assert path.stat().st_size == ALIGNMENT  # Only a preamble remains.
 
 
 def test_local_cluster_topology(tmp_path):

@@ -21,17 +21,16 @@ from splitserve.cluster.paths import ClusterPaths
 from splitserve.model.digest_cache import get_cached_digest
 from splitserve.rpc.frame import PROTOCOL_VERSION, encode_frame
 from splitserve.user_cache import get_cache_directory
-from splitserve.worker.checkpoint import file as checkpoint_file
-from splitserve.worker.weights.blob_store import BlobStore
+from splitserve.worker.block_store import file as checkpoint_file
 from tests.formats import contents
 from tests.formats.log_sample import write_log_backup
-from tests.worker.stored_blocks import write_checkpoint
+from tests.worker.stored_blocks import open_blob_store, write_checkpoint
 
 
 def write_worker_files(directory):
-    BlobStore(directory, 2**20).store_blob(blake3(contents.BLOB).hexdigest(), contents.BLOB)
+    open_blob_store(directory).store_blob(blake3(contents.BLOB).hexdigest(), contents.BLOB)
     write_checkpoint(directory, contents.KV_LAYOUT, contents.KV_BLOCKS)
-    path = directory / checkpoint_file.CHECKPOINT_PATH
+    path = directory / checkpoint_file.FILE_PATH
     path.rename(directory / f"checkpoint-v{checkpoint_file.FORMAT_VERSION}")
     path.parent.rmdir()
 

@@ -127,7 +127,7 @@ class Cluster:
             case effects.ReleaseWorker(worker_id):
                 del self._addresses[worker_id]
             case effects.ProvisionWorker(worker_id, slot) if slot:
-                yield events.KvPoolReady(worker_id, "pool", "graph")
+                yield events.KvPoolReady(worker_id, "pool")
                 if self._connections[worker_id].can_load:
                     yield events.WeightsReady(worker_id)
             case effects.AddGroup(index):

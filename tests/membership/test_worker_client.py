@@ -15,7 +15,7 @@ from tests.helpers import TIMEOUT_S
 
 class FakeWorker(RepliesOnly):
     def __init__(self, defect):
-        self._info = WorkerInfo(7, 1000, 0, EXPECTED_DIGEST, {}, None, [], defect)
+        self._info = WorkerInfo(7, 1000, 0, EXPECTED_DIGEST, {}, None, 0, False, defect)
 
     def handle_message(self, connection, envelope):
         connection.send_reply(envelope.request_id, self._info)

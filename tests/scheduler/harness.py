@@ -105,7 +105,7 @@ class SchedulerHarness:
             slot,
             EPOCH,
             messages.AttachScheduler(EPOCH, get_incarnation(worker_id), "pool"),
-            messages.Configure(1, EPOCH, worker_id, "graph", [], [], []),
+            messages.Configure(1, EPOCH, worker_id, (), [], [], []),
             has_weights=True,
             is_draining=False,
             assignment=Assignment(self._shards[worker_id], ShardSize(0, 1)),

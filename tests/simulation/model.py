@@ -2,19 +2,22 @@
 
 import struct
 from array import array
+from dataclasses import replace
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from splitserve.tensor.device import KvLayout
+from splitserve.tensor.device import DeviceError, KvLayout
 from splitserve.tensor.sampling import HEADER_BYTES, join_records
 
 VOCAB_SIZE = 16  # Small, so that unrelated sequences often share part of a block.
 BLOCK_SIZE = 8
 
 
-def create_layout(block_count):
-    return KvLayout(block_count, BLOCK_SIZE, layer_count=1, head_count=1, head_size=2)
+def create_layout(placement):
+    return KvLayout(
+        placement.block_count, BLOCK_SIZE, placement.layer_ranges[-1][1], head_count=1, head_size=2
+    )
 
 
 def compute_kv(shard, position, hidden_state):
@@ -64,30 +67,50 @@ def generate_reference(request, shard_count):
 
 
 class HashDevice:
-    def __init__(self, block_count):
-        self._pool = np.zeros((block_count, BLOCK_SIZE), np.uint64)
+    """Each shard has one layer."""
+
+    memory_limit = 2**40
+
+    def __init__(self, layout):
+        self._pool = np.zeros((layout.block_count, BLOCK_SIZE, layout.layer_count), np.uint64)
 
     def damage_kv(self):
         self._pool ^= 1
 
-    def read_kv(self, ranges):
-        return b"".join(self._pool[b, start : start + n].tobytes() for b, start, n in ranges)
+    def add_kv_layer(self, layer):
+        """The pool has every layer, wherever the worker keeps it."""
 
-    def write_kv(self, ranges, data):
-        values = np.frombuffer(data, np.uint64)
+    def read_kv(self, ranges, layers):
+        pool = self._pool[:, :, layers.start : layers.stop]
+        return b"".join(pool[b, start : start + n].tobytes() for b, start, n in ranges)
+
+    def write_kv(self, ranges, data, layers):
+        pool = self._pool[:, :, layers.start : layers.stop]
+        values = np.frombuffer(data, np.uint64).reshape(-1, len(layers))
         for block, start, count in ranges:
-            self._pool[block, start : start + count], values = values[:count], values[count:]
+            pool[block, start : start + count], values = values[:count], values[count:]
+
+    def erase_kv_page(self, layer, block, offset):
+        self._pool[block, offset:, layer] = 0
+
+    def run_graphs(self, graphs, batch):
+        for shard in map(int, graphs):
+            outputs = self.run_shard(shard, shard == self._pool.shape[2] - 1, batch)
+            if isinstance(outputs, DeviceError):
+                break
+            batch = replace(batch, inputs=outputs)
+        return outputs
 
     def run_shard(self, shard, is_last, batch):
-        inputs = array("Q" if shard else "i", batch.inputs)
+        pool, inputs = self._pool[:, :, shard], array("Q" if shard else "i", batch.inputs)
         tables = batch.block_tables[batch.table_indices]
         rows = list(zip(inputs, batch.positions.tolist(), tables, strict=True))
         for (hidden_state, position, table), is_new in zip(rows, batch.write_mask, strict=True):
             if is_new:
                 depth, offset = divmod(position, BLOCK_SIZE)
-                self._pool[table[depth], offset] = compute_kv(shard, position, hidden_state)
+                pool[table[depth], offset] = compute_kv(shard, position, hidden_state)
         outputs = [
-            attend_to_context(self._pool[table].ravel()[: position + 1].tobytes(), hidden_state)
+            attend_to_context(pool[table].ravel()[: position + 1].tobytes(), hidden_state)
             for hidden_state, position, table in rows
         ]
         if not is_last:

@@ -2,13 +2,21 @@
 
 from msgspec.structs import replace
 
-from splitserve.protocol.peer import KvAppend, KvReadReply
-from splitserve.protocol.worker import Configure, Step, StepResult
+from splitserve.protocol.peer import KV_RANGE, KvAppend, KvReadReply
+from splitserve.protocol.worker import (
+    AssignLayers,
+    Configure,
+    Residency,
+    Step,
+    StepResult,
+    pack_records,
+)
 from splitserve.worker.core import KV_STREAM_DELAY_S, TICK_INTERVAL_S, WorkerCore
 from splitserve.worker.fencing import Origin
 from splitserve.worker.interface import MASK_TIMEOUT_S, RunResult
+from splitserve.worker.layers.assignment import LayerDefinition
 from tests.simulation.engine import Process
-from tests.simulation.model import HashDevice, compute_mask, create_layout
+from tests.simulation.model import BLOCK_SIZE, HashDevice, compute_mask, create_layout
 
 MASK_DURATIONS_S = (0.0005,) * 8 + (0.01, 0.06)
 
@@ -51,10 +59,10 @@ class SimulatedWorker(Process):
         return Origin(self.incarnation, self.core.membership.configuration.epoch)
 
     def create_device(self):
-        return HashDevice(self.world.placement.block_count)
+        return HashDevice(self.create_layout())
 
     def create_layout(self):
-        return create_layout(self.world.placement.block_count)
+        return create_layout(self.world.placement)
 
     def assign_slot(self, slot):
         handle = slot and f"{slot.group}.{slot.shard}"
@@ -62,7 +70,34 @@ class SimulatedWorker(Process):
             self._pool_handle, self.shard = handle, slot and slot.shard
             self.core.detach_pool()
             if slot:
-                self.core.attach_empty_pool(handle, self.create_layout(), self.engine.now)
+                self.attach_pool(handle)
+                layers = list(range(*self.world.placement.layer_ranges[slot.shard]))
+                self.core.handle_control_message(AssignLayers(0, layers), self.engine.now)
+
+    def attach_pool(self, handle):
+        self.core.attach_empty_pool(handle, layout := self.create_layout())
+        for layer in range(layout.layer_count):
+            self.core.define_layer(layer, LayerDefinition(graph=str(layer)))
+
+    def save_blocks(self):
+        """Return the full pages, as a block store has them."""
+        cache = self.core.replica.cache
+        ranges_by_layer = {
+            range(layer, layer + 1): [
+                (block, header.generation, 0, BLOCK_SIZE)
+                for block, header in cache.table.headers.items()
+                if cache.table.pages.valid_lengths[layer, block] == BLOCK_SIZE
+            ]
+            for layer in cache.table.hosted_layers
+        }
+        return [
+            cache.read_payload(layers, pack_records(ranges, KV_RANGE), 2**30)[0]
+            for layers, ranges in ranges_by_layer.items()
+        ]
+
+    def restore_blocks(self, payloads):
+        for payload in payloads:
+            self.core.replica.cache.write_payload(payload)
 
     def receive_control_message(self, connection, message):
         if connection is not self.connection:
@@ -110,8 +145,12 @@ class SimulatedWorker(Process):
                 MASK_TIMEOUT_S, lambda: self.core.handle_mask_timeout(job, self.engine.now)
             )
 
-    def submit_run(self, graph, batch, layer_count):
-        now, replica, shard = self.engine.now, self.core.replica, self.shard
+    def load_layers(self):
+        for layer in self.core.layers.targets:
+            self.core.layers.set_residency(layer, Residency.MEMORY)
+
+    def submit_run(self, graphs, batch):
+        now, replica = self.engine.now, self.core.replica
         duration_s = (0.008 + 0.0002 * len(batch.positions)) * (10 if now < self.slow_until else 1)
         self.busy_until = max(now, self.busy_until) + duration_s
 
@@ -119,7 +158,7 @@ class SimulatedWorker(Process):
             # The server replaces a pool only when the device is idle.
             is_same_pool = replica is self.core.replica
             device = self.device if is_same_pool else self.create_device()
-            outputs = device.run_shard(shard, shard == self.world.shard_count - 1, batch)
+            outputs = device.run_graphs(graphs, batch)
             self.handle_run_result(RunResult(outputs, duration_s))
 
         self.call_later(self.busy_until - now, finish_run)

@@ -6,8 +6,8 @@ import signal
 
 import psutil
 import pytest
-
 from splitserve.worker.checkpoint.file import CHECKPOINT_PATH
+
 from tests.system.harness import wait_until
 from tests.system.streams import create_body, run_load
 

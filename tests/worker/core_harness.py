@@ -9,11 +9,14 @@ from splitserve.protocol.worker import (
     BLOCK_STATE,
     NO_BLOCK,
     SEGMENT,
+    AssignLayers,
     BlockHeader,
     Configure,
     Hello,
+    KvTarget,
     Member,
     Poll,
+    Residency,
     Step,
     pack_records,
 )
@@ -21,8 +24,10 @@ from splitserve.tensor.device import KvLayout
 from splitserve.worker.core import WorkerCore
 from splitserve.worker.fencing import Origin
 from splitserve.worker.interface import RunResult
+from splitserve.worker.layers.assignment import LayerDefinition
 
-LAYOUT = KvLayout(block_count=16, block_size=4, layer_count=1, head_count=1, head_size=2)
+LAYOUT = KvLayout(block_count=16, block_size=4, layer_count=2, head_count=1, head_size=2)
+ALL_LAYERS = (0, LAYOUT.layer_count)
 HASH_SIZE = 8
 OUTPUT_SIZE = 4  # That of a token id.
 
@@ -36,8 +41,13 @@ def create_chain(blocks, first_generation=1, parent=None):
     return headers
 
 
-def create_step(chain, tokens, start=0, *, route=(0,), step_id=1, epoch=1, block_size=4):
-    """Return a step that computes `tokens[start:]` and samples the last row greedily."""
+def create_step(
+    chain, tokens, start=0, *, route=(0,), step_id=1, epoch=1, block_size=4, stage_index=0
+):
+    """Return a step that computes `tokens[start:]` and samples the last row greedily.
+
+    There are two shards, and a route of one worker stands for that worker in both.
+    """
     headers, segments, position = [], [], start
     while position < len(tokens):
         header, offset = chain[position // block_size], position % block_size
@@ -48,16 +58,30 @@ def create_step(chain, tokens, start=0, *, route=(0,), step_id=1, epoch=1, block
             headers.append(header)
         position += row_count
     inputs = np.array(tokens[start:], np.int32).tobytes()
-    return Step(step_id, epoch, route, headers, pack_records(segments, SEGMENT), [b"\0"], inputs)
+    return Step(
+        step_id,
+        epoch,
+        (route[0], route[-1]),
+        headers,
+        pack_records(segments, SEGMENT),
+        [b"\0"],
+        inputs,
+        stage_index=stage_index,
+    )
 
 
 def list_keys(chain):
     return [(header.block, header.generation) for header in chain]
 
 
-def decode_states(block_states):
-    states = np.frombuffer(block_states, BLOCK_STATE).tolist()
-    return {block: (generation, length) for block, generation, length in states}
+def decode_states(block_states, layer=None):
+    """Return each block's generation, and its valid length in `layer` or else in all layers."""
+    states = sorted(np.frombuffer(block_states, BLOCK_STATE).tolist(), reverse=True)
+    return {
+        block: (generation, length)
+        for block, generation, length, start, stop in states
+        if layer is None or start <= layer < stop
+    }
 
 
 def compute_kv(earlier_kv, token):
@@ -77,21 +101,42 @@ def compute_reference(tokens):
 
 
 class FakeDevice:
+    """Every layer computes the same KV, and an output is right only if all of them agree."""
+
+    memory_limit = 2**40
+
     def __init__(self, layout):
-        self.pool = np.zeros((layout.block_count, layout.block_size, layout.token_bytes), np.uint8)
+        shape = layout.block_count, layout.block_size, layout.layer_count, layout.layer_token_bytes
+        self.pool = np.zeros(shape, np.uint8)
 
-    def read_kv(self, ranges):
-        return b"".join(
-            self.pool[block, offset:][:count].tobytes() for block, offset, count in ranges
-        )
+    def add_kv_layer(self, layer):
+        pass
 
-    def write_kv(self, ranges, data):
-        tokens = np.frombuffer(data, np.uint8).reshape(-1, self.pool.shape[2])
+    def read_kv(self, ranges, layers=None):
+        pool = self._select_layers(layers)
+        return b"".join(pool[block, offset:][:count].tobytes() for block, offset, count in ranges)
+
+    def write_kv(self, ranges, data, layers=None):
+        pool = self._select_layers(layers)
+        tokens = np.frombuffer(data, np.uint8).reshape(-1, *pool.shape[2:])
         for block, offset, count in ranges:
-            self.pool[block, offset : offset + count], tokens = tokens[:count], tokens[count:]
+            pool[block, offset : offset + count], tokens = tokens[:count], tokens[count:]
 
-    def run_graph(self, batch):
-        hashes, outputs = self.pool[:, :, :HASH_SIZE], []
+    def read_kv_page(self, layer, block, token_count):
+        return self.pool[block, :token_count, layer].tobytes()
+
+    def erase_kv_page(self, layer, block, offset):
+        self.pool[block, offset:, layer] = 0
+
+    def run_graphs(self, graphs, batch):
+        outputs, *others = {self._run_layer(int(graph), batch) for graph in graphs}
+        return bytes(len(outputs)) if others else outputs
+
+    def _select_layers(self, layers):
+        return self.pool[:, :, layers.start : layers.stop] if layers else self.pool
+
+    def _run_layer(self, layer, batch):
+        hashes, outputs = self.pool[:, :, layer, :HASH_SIZE], []
         for row, token in enumerate(np.frombuffer(batch.inputs, np.int32)):
             position, blocks = batch.positions[row], batch.block_tables[batch.table_indices[row]]
             outputs.append(compute_kv([hashes[blocks].tobytes()[: position * HASH_SIZE]], token))
@@ -110,7 +155,17 @@ class FakeWorker:
         self.runs = deque()
         self.core = WorkerCore(self.member.incarnation, self.device, self)
         self.core.handle_hello(Hello("cluster", 1), has_coordinator=False)
-        self.core.attach_empty_pool("pool", layout, 0.0)
+        self.attach_pool("pool", layout)
+
+    def attach_pool(self, handle, layout=LAYOUT):
+        self.core.attach_empty_pool(handle, layout)
+        for layer in range(layout.layer_count):
+            self.core.define_layer(layer, LayerDefinition(str(layer)))
+        self.send_command(AssignLayers(0, list(range(layout.layer_count))))
+
+    def load_layers(self):
+        for layer in self.core.layers.targets:
+            self.core.layers.set_residency(layer, Residency.MEMORY)
 
     def send_to_coordinator(self, message):
         self.events.append(message)
@@ -120,14 +175,14 @@ class FakeWorker:
         self.network.packets.append((worker_id, message, origin))
         return True
 
-    def submit_run(self, graph, batch, layer_count):
-        self.runs.append(batch)
+    def submit_run(self, graphs, batch):
+        self.runs.append((graphs, batch))
 
     def send_command(self, message):
         self.core.handle_control_message(message, self.network.now)
 
     def finish_run(self):
-        outputs = self.device.run_graph(self.runs.popleft())
+        outputs = self.device.run_graphs(*self.runs.popleft())
         self.core.handle_run_result(RunResult(outputs, 0.004), self.network.now)
         self.core.stream_kv(self.network.now)
 
@@ -149,21 +204,27 @@ class FakeWorker:
 
 
 class FakeNetwork:
-    """Its workers are copies of one shard."""
+    """Each of its workers has all layers in memory."""
 
     def __init__(self, worker_count=2, layout=LAYOUT):
         self.now = 0.0
         self.packets = deque()
         self.workers = [FakeWorker(self, index, layout) for index in range(worker_count)]
         self._version = 0
+        self._boundaries = 0, layout.layer_count // 2, layout.layer_count
         for worker in self.workers:
             self.configure_worker(worker, [other.member for other in self.workers])
 
     def configure_worker(self, worker, members, epoch=1):
         self._version += 1
         own_id = worker.member.worker_id
-        replicas = [member.worker_id for member in members if member.worker_id != own_id]
-        worker.send_command(Configure(self._version, epoch, own_id, "graph", members, replicas, []))
+        layers = 0, self._boundaries[-1]
+        replicas = [
+            KvTarget(member.worker_id, layers) for member in members if member.worker_id != own_id
+        ]
+        worker.send_command(
+            Configure(self._version, epoch, own_id, self._boundaries, members, replicas, [])
+        )
 
     def deliver_packet(self, packet):
         worker_id, message, origin = packet

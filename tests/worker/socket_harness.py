@@ -4,23 +4,30 @@ import asyncio
 
 from blake3 import blake3
 
+from splitserve.membership.provisioning.model_store import ModelStore
+from splitserve.model.loader import load_model
 from splitserve.protocol.worker import (
-    AllocateBuffer,
+    AssignLayers,
+    AwaitLayers,
     Configure,
     Data,
     FromWorker,
     Hello,
+    KvTarget,
     LoadBlob,
     Member,
     Poll,
     ReadBlob,
-    RegisterGraph,
     Report,
     SetKvPool,
 )
 from splitserve.rpc.endpoint import Endpoint
 from tests.helpers import TIMEOUT_S
 from tests.worker.core_harness import decode_states
+
+MODEL = load_model("synthetic:tiny")
+MODEL_LAYOUT = MODEL.build_shard(range(6), 8, 16).kv_layout
+SHARD_BOUNDARIES = (0, 3, 6)
 
 
 class WorkerClient:
@@ -31,7 +38,6 @@ class WorkerClient:
         self.events = asyncio.Queue()
         self.blobs = {}
         self.served_bytes = 0
-        self.graph = ""
         self._reports = asyncio.Queue()
 
     async def connect(self):
@@ -57,19 +63,32 @@ class WorkerClient:
         await self.send_request(SetKvPool(handle, layout))
         return await self.wait_for_report(lambda report: report.change_count)
 
-    async def load_shard(self, shard):
-        self.graph = blake3(shard.encoded_graph).hexdigest()
-        await self.set_kv_pool(self.graph, shard.kv_layout)
-        for buffer in shard.buffers:
-            await self.send_request(AllocateBuffer(buffer.handle, buffer.size))
-            for blob in buffer.blobs:
-                await self.load_blob(blob.read_data(), buffer.handle, blob.offset)
-        await self.send_request(RegisterGraph(shard.encoded_graph))
+    async def define_layers(self, layout=MODEL_LAYOUT):
+        await self.set_kv_pool("pool", layout)
+        store = ModelStore(MODEL)
+        for layer in range(layout.layer_count):
+            definition = await store.define_layer(layer)
+            for blob in (blob for buffer in definition.buffers for blob in buffer.blobs):
+                self.blobs[blob.digest] = await store.read_blob(blob.digest, 0, blob.size)
+            await self.send_request(definition)
+
+    async def assign_layers(self, served, backups=()):
+        self.send_message(AssignLayers(0, list(served), list(backups)))
+        async with asyncio.timeout(TIMEOUT_S):
+            while not (await self.send_request(AwaitLayers())).is_complete:
+                pass
+
+    async def load_layers(self, layers=range(6)):
+        await self.define_layers()
+        await self.assign_layers(layers)
 
     async def configure_worker(self, clients, replicas=(), successors=(), epoch=1):
         members = [client.member for client in clients]
+        targets = [KvTarget(worker_id, (0, 6)) for worker_id in replicas]
         self.send_message(
-            Configure(epoch, epoch, self.worker_id, self.graph, members, [*replicas], [*successors])
+            Configure(
+                epoch, epoch, self.worker_id, SHARD_BOUNDARIES, members, targets, [*successors]
+            )
         )
         await self.get_report()
 
@@ -80,8 +99,8 @@ class WorkerClient:
         self.send_message(poll)
         return await asyncio.wait_for(self._reports.get(), TIMEOUT_S)
 
-    async def get_states(self):
-        return decode_states((await self.get_report()).block_states)
+    async def get_states(self, layer=None):
+        return decode_states((await self.get_report()).block_states, layer)
 
     async def get_event(self):
         return await asyncio.wait_for(self.events.get(), TIMEOUT_S)

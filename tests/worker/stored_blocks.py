@@ -1,38 +1,71 @@
-"""Seeded full blocks, and direct access to checkpoint files."""
+"""Seeded full blocks, and direct access to a worker's files."""
 
 import contextlib
+import mmap
 import random
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from splitserve.worker.checkpoint.file import CheckpointStore
-from splitserve.worker.kv.blocks import SealedBlock
+from splitserve.worker.block_store.file import BlockDirectory, BlockUpdate
+from splitserve.worker.disk.monitor import DiskMonitor
+from splitserve.worker.kv.cache import StoredBlock
+from splitserve.worker.storage import open_directory
 from tests.helpers import flip_bit
 
 
 def create_blocks(chain, layout):
-    """Return a `SealedBlock` and its data for each header."""
-    size = layout.block_size * layout.token_bytes
-    contents = {header: random.Random(header.generation).randbytes(size) for header in chain}
-    return [(SealedBlock(h, xxh3_64_intdigest(data)), data) for h, data in contents.items()]
+    """Return each header with one full page per layer."""
+
+    def create_pages(generator):
+        return tuple(generator.randbytes(layout.page_bytes) for _ in range(layout.layer_count))
+
+    return [(header, create_pages(random.Random(header.generation))) for header in chain]
 
 
 @contextlib.contextmanager
 def open_checkpoint(directory, layout, handle="pool"):
-    with contextlib.closing(CheckpointStore(directory)) as store:
-        yield store.open_file(handle, layout)
+    with contextlib.closing(BlockDirectory(directory, DiskMonitor())) as block_directory:
+        yield block_directory.open_file(handle, layout)
 
 
 def write_checkpoint(directory, layout, blocks):
+    lengths = np.full(layout.layer_count, layout.block_size, np.int16)
     with open_checkpoint(directory, layout) as file:
-        file.write_blocks([(sealed, [data]) for sealed, data in blocks])
+        for header, pages in blocks:
+            checksums = np.array(list(map(xxh3_64_intdigest, pages)), np.uint64)
+            stored = StoredBlock(header, lengths, checksums)
+            file.write_blocks([BlockUpdate(header.block, stored, dict(enumerate(pages)))])
         file.sync_changes()
 
 
 def read_checkpoint(directory, layout, handle="pool"):
+    """Return the blocks whose pages all match their index entry."""
+    blocks = []
     with open_checkpoint(directory, layout, handle) as file:
-        return file.read_blocks(file.recover_index())
+        for header, _, checksums in file.recover_index():
+            pages = [file.read_slots(layer, [header.block])[0] for layer in range(len(checksums))]
+            if list(map(xxh3_64_intdigest, pages)) == checksums.tolist():
+                blocks.append((header, tuple(pages)))
+    return blocks
+
+
+def count_stored_pages(contents, pages):
+    return sum(page in contents for page in pages)
+
+
+def open_blob_store(directory, size_limit=2**20):
+    return open_directory(directory, size_limit).blobs
+
+
+async def load_blob(store, digest):
+    data = memoryview(mmap.mmap(-1, store.get_size(digest) or 1))
+    return bytes(data) if await store.read_blob(digest, data) else None
+
+
+def read_pages(device, layout, block):
+    layers = range(layout.layer_count)
+    return tuple(device.read_kv_page(layer, block, layout.block_size) for layer in layers)
 
 
 def read_block(device, layout, block):

@@ -6,7 +6,6 @@ from collections import Counter
 
 import pytest
 
-from splitserve.model.loader import load_model
 from splitserve.protocol.worker import Data, FetchBlocks, ReadBlob
 from splitserve.rpc.connection import Connection
 from splitserve.rpc.endpoint import Endpoint
@@ -214,9 +213,9 @@ async def test_loaded_worker_sends_weights_only_while_its_link_is_idle(
 ):
     monkeypatch.setattr(commands, "MIN_IDLE_S", 600)
     holder, replica, worker = [await start_worker() for _ in range(3)]
-    shard, chain = load_model("synthetic:tiny").build_shard(range(6), 2, 16), create_chain([0])
+    chain = create_chain([0])
     for copy in (holder, replica):
-        await copy.load_shard(shard)
+        await copy.load_layers()
         await copy.configure_worker([holder, replica])
     if activity != "lacks-blob":
         await holder.load_blob(DATA)
@@ -225,7 +224,7 @@ async def test_loaded_worker_sends_weights_only_while_its_link_is_idle(
         runner.send_message(create_step(chain, [1, 2], route=(runner.worker_id,), block_size=16))
         await runner.get_event()
     if activity == "kv":
-        holder.send_message(FetchBlocks(replica.worker_id, list_keys(chain)))
+        holder.send_message(FetchBlocks(replica.worker_id, list_keys(chain), (0, 6)))
         await holder.wait_for_states(await replica.get_states())
     await worker.load_blob(DATA, peers=(holder.address,))
     expected_bytes = (BLOB_SIZE, 0) if activity == "idle" else (0, BLOB_SIZE)

@@ -13,7 +13,6 @@ from splitserve.tensor.device import DeviceError, KvLayout
 from splitserve.worker.execution.step_queue import MAX_SUBMITTED_STEPS, MAX_WAITING_STEPS
 from splitserve.worker.interface import RunResult
 from tests.worker.core_harness import (
-    LAYOUT,
     FakeNetwork,
     compute_reference,
     create_chain,
@@ -39,7 +38,7 @@ def merge_steps(first, second):
 def test_segments_depend_on_earlier_segments(worker):
     assert worker.run_step(create_step(CHAIN, TOKENS[:10])).outputs == compute_reference(TOKENS)[9]
     assert worker.get_states() == {3: (1, 4), 1: (2, 4), 2: (3, 2)}
-    assert worker.get_report().headers == CHAIN
+    assert set(worker.get_report().headers) == set(CHAIN)
 
 
 def test_step_is_checked_when_it_executes(worker):
@@ -139,14 +138,14 @@ def test_drop_needs_the_exact_generation(worker):
 
 
 def test_large_drop_is_erased_in_batches_without_touching_new_data():
-    network = FakeNetwork(1, KvLayout(4, 4, 1, 1, 100_000))
+    network = FakeNetwork(1, KvLayout(4, 4, 2, 1, 50_000))
     worker = network.workers[0]
     worker.run_step(create_step(CHAIN, TOKENS))
     worker.send_command(DropBlocks(list_keys(CHAIN)))
     worker.run_step(create_step(create_chain([2], 9), [1]))
     for _ in range(10):
         network.advance_time(0.02)
-    assert worker.device.pool.any(axis=2).sum() == 1
+    assert worker.device.pool.any(axis=(2, 3)).sum() == 1
     assert worker.device.pool[2, 0].any()
 
 
@@ -165,7 +164,7 @@ def test_report_follows_a_step(worker):
 def test_replacing_the_pool_reports_the_lost_blocks(worker):
     worker.run_step(create_step(CHAIN, TOKENS[:3]))
     since = worker.get_report().change_count
-    worker.core.attach_empty_pool("other", LAYOUT, 0.0)
+    worker.attach_pool("other")
     assert worker.get_states(since)[3] == (0, 0)
 
 

@@ -44,7 +44,7 @@ def send_result(network, sender_id=1, step_id=1, epoch=1, outputs=OUTPUTS):
 def collect_inputs(network):
     worker, token_ids = network.workers[0], []
     while worker.runs:
-        token_ids += array("i", worker.runs[0].inputs)
+        token_ids += array("i", worker.runs[0][1].inputs)
         worker.finish_run()
     return token_ids
 

@@ -6,11 +6,13 @@ from msgspec.structs import replace
 from splitserve.protocol.worker import BlockHeader
 from splitserve.scheduler.kv.identity import CONTENT_DIGEST_SIZE
 from splitserve.tensor.device import KvLayout
-from splitserve.worker.checkpoint import file as checkpoint_file
-from splitserve.worker.checkpoint.file import CHECKPOINT_PATH, CheckpointStore
+from splitserve.worker.block_store import file as checkpoint_file
+from splitserve.worker.block_store.file import FILE_PATH, BlockDirectory, BlockUpdate
+from splitserve.worker.disk.monitor import DiskMonitor
 from tests.helpers import flip_bit
 from tests.worker.core_harness import create_chain
 from tests.worker.stored_blocks import (
+    count_stored_pages,
     create_blocks,
     open_checkpoint,
     read_checkpoint,
@@ -25,7 +27,7 @@ SECTOR_BYTES = 512
 @pytest.fixture
 def path(tmp_path):
     write_checkpoint(tmp_path, LAYOUT, BLOCKS)
-    return tmp_path / CHECKPOINT_PATH
+    return tmp_path / FILE_PATH
 
 
 def test_file_is_private_and_has_one_slot_per_block(tmp_path, path):
@@ -43,10 +45,11 @@ def test_erased_and_unindexed_data_leaves_the_file(tmp_path, path, monkeypatch, 
     if not has_holes:
         monkeypatch.setattr(checkpoint_file, "_punch_hole", lambda *_: False)
     with open_checkpoint(tmp_path, LAYOUT) as file:
-        file.erase_blocks([0])
+        file.recover_index()
+        file.write_blocks([BlockUpdate(0, None, {})])
         path.write_bytes(flip_bit(path.read_bytes(), 8 * file.get_entry_offset(3)))
     assert read_checkpoint(tmp_path, LAYOUT) == [BLOCKS[1]]
-    assert [data in path.read_bytes() for _, data in BLOCKS] == [False, True, False]
+    assert [count_stored_pages(path.read_bytes(), pages) for _, pages in BLOCKS] == [0, 2, 0]
 
 
 @pytest.mark.parametrize(
@@ -60,7 +63,7 @@ def test_file_of_another_pool_or_version_is_replaced(
     previous = path.read_bytes()
     assert read_checkpoint(tmp_path, layout, handle) == []
     preamble = path.read_bytes()
-    assert not any(data in preamble for _, data in BLOCKS)
+    assert not any(count_stored_pages(preamble, pages) for _, pages in BLOCKS)
     path.write_bytes(preamble + previous[len(preamble) :])
     assert read_checkpoint(tmp_path, layout, handle) == []
 
@@ -94,5 +97,5 @@ def test_second_store_cannot_change_a_directory_in_use(tmp_path, path):
         with pytest.raises(OSError, match="--dir"):
             read_checkpoint(tmp_path, LAYOUT, "other")
         with pytest.raises(OSError, match="--dir"):
-            CheckpointStore(tmp_path).delete_file()
+            BlockDirectory(tmp_path, DiskMonitor()).delete_file()
     assert read_checkpoint(tmp_path, LAYOUT) == BLOCKS

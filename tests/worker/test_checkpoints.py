@@ -7,19 +7,23 @@ import threading
 import pytest
 from msgspec.structs import replace
 
-from splitserve.model.loader import load_model
 from splitserve.protocol.worker import BlockCopy, CopyBlocks, DropBlocks, SetKvPool, StepResult
 from splitserve.rpc.connection import RemoteError
-from splitserve.worker.checkpoint import checkpointer
-from splitserve.worker.checkpoint import file as checkpoint_file
-from splitserve.worker.checkpoint.file import CheckpointFile
-from splitserve.worker.kv import cache as kv_cache
+from splitserve.worker.block_store import file as checkpoint_file
+from splitserve.worker.block_store import store as block_store
+from splitserve.worker.block_store import write_back
+from splitserve.worker.block_store.file import BlockFile
 from tests.helpers import TIMEOUT_S, wait_until
 from tests.worker.core_harness import create_chain, create_step, decode_states, list_keys
-from tests.worker.stored_blocks import create_blocks, flip_kv_bit, read_block, write_checkpoint
+from tests.worker.socket_harness import MODEL_LAYOUT as LAYOUT
+from tests.worker.stored_blocks import (
+    count_stored_pages,
+    create_blocks,
+    flip_kv_bit,
+    read_pages,
+    write_checkpoint,
+)
 
-SHARD = load_model("synthetic:tiny").build_shard(range(6), 8, 16)
-LAYOUT = SHARD.kv_layout
 CHAIN = create_chain([1, 2, 5, 7])
 TOKENS = list(range(100, 156))
 FULL_STATES = {header.block: (header.generation, 16) for header in CHAIN[:3]}
@@ -27,12 +31,12 @@ FULL_STATES = {header.block: (header.generation, 16) for header in CHAIN[:3]}
 
 @pytest.fixture(autouse=True)
 def split_blocks_into_chunks(monkeypatch):
-    monkeypatch.setattr(kv_cache, "CHUNK_BYTES", 5 * LAYOUT.token_bytes)
+    monkeypatch.setattr(write_back, "CHUNK_BYTES", 1)
 
 
 @pytest.fixture
 def hang_disk(monkeypatch):
-    """Return a function that blocks a method of `CheckpointFile`, and returns two events."""
+    """Return a function that blocks a method of `BlockFile`, and returns two events."""
     entered, released = threading.Event(), threading.Event()
 
     def hang_disk(name):
@@ -41,8 +45,8 @@ def hang_disk(monkeypatch):
             released.wait(TIMEOUT_S)
             return method(*arguments)
 
-        method = getattr(CheckpointFile, name)
-        monkeypatch.setattr(CheckpointFile, name, call_when_released)
+        method = getattr(BlockFile, name)
+        monkeypatch.setattr(BlockFile, name, call_when_released)
         return entered, released
 
     yield hang_disk
@@ -50,7 +54,7 @@ def hang_disk(monkeypatch):
 
 
 async def prepare_worker(client):
-    await client.load_shard(SHARD)
+    await client.load_layers()
     await client.configure_worker([client])
     return client
 
@@ -63,13 +67,14 @@ async def run_step(client, chain=CHAIN, tokens=TOKENS, start=0):
 
 
 def read_full_blocks(client):
-    return [read_block(client.device, LAYOUT, block) for block in FULL_STATES]
+    return [read_pages(client.device, LAYOUT, block) for block in FULL_STATES]
 
 
 async def wait_for_checkpoint(client, stored, erased=()):
     def has_expected_blocks():
         contents = client.checkpoint_path.read_bytes()
-        return [data for data in (*stored, *erased) if data in contents] == stored
+        counts = [count_stored_pages(contents, pages) for pages in (*stored, *erased)]
+        return counts == [*map(len, stored), *[0] * len(erased)]
 
     await wait_until(has_expected_blocks)
 
@@ -85,7 +90,7 @@ async def test_restarted_worker_continues_from_its_full_blocks(start_worker, tmp
 
     restarted = await prepare_worker(await start_worker(tmp_path / "copy"))
     states = await restarted.get_states()
-    assert {block: state for block, state in states.items() if block} == FULL_STATES
+    assert {block: state for block, state in states.items() if block not in (0, 7)} == FULL_STATES
     assert await run_step(restarted, start=48) == expected
 
 
@@ -94,7 +99,7 @@ async def test_dropped_and_replaced_blocks_leave_the_disk(start_worker):
     await run_step(client)
     await wait_for_checkpoint(client, blocks := read_full_blocks(client))
     with pytest.raises(RemoteError, match="out of memory"):
-        await client.send_request(SetKvPool("large", replace(LAYOUT, block_count=30000)))
+        await client.send_request(SetKvPool("large", replace(LAYOUT, block_count=300_000)))
     client.send_message(DropBlocks(list_keys(CHAIN[2:3])))
     await run_step(client, create_chain([2], 10), [1])
     await wait_for_checkpoint(client, blocks[:1], erased=blocks[1:])
@@ -115,10 +120,11 @@ async def test_restore_hides_the_inventory_and_keeps_later_changes(
 ):
     write_checkpoint(tmp_path, LAYOUT, blocks := create_blocks(CHAIN, LAYOUT))
     contents = [data for _, data in blocks]
-    _, released = hang_disk("read_blocks")
+    _, released = hang_disk("recover_index")
     client = await start_worker(tmp_path)
     path = client.checkpoint_path
-    path.write_bytes(path.read_bytes().replace(contents[3][:8], bytes(8)))
+    for page in contents[3]:
+        path.write_bytes(path.read_bytes().replace(page[:8], bytes(8)))
     await client.send_request(SetKvPool("pool", LAYOUT))
     (newer,) = create_chain([CHAIN[1].block], 10)
     client.send_message(CopyBlocks([BlockCopy(0, 0, 0, newer)]))
@@ -127,17 +133,19 @@ async def test_restore_hides_the_inventory_and_keeps_later_changes(
     assert (report.change_count, report.headers, report.block_states) == (0, None, b"")
 
     released.set()
-    report = await client.wait_for_report(lambda report: report.change_count)
-    assert set(report.headers) == {CHAIN[0], newer}
-    assert decode_states(report.block_states) == {1: (1, 16), 2: (10, 0)}
-    assert read_block(client.device, LAYOUT, 1) == contents[0]
-    await wait_for_checkpoint(client, contents[:1], erased=[data[8:] for data in contents[1:]])
+    await client.load_layers()
+    report = await client.get_report()
+    assert set(report.headers) == {CHAIN[0], newer, CHAIN[3]}
+    assert decode_states(report.block_states) == {1: (1, 16), 2: (10, 0), 7: (4, 0)}
+    assert read_pages(client.device, LAYOUT, 1) == contents[0]
+    erased = [[page[8:] for page in pages] for pages in contents[1:]]
+    await wait_for_checkpoint(client, contents[:1], erased)
 
 
 async def test_hung_disk_ends_the_restore(start_worker, tmp_path, hang_disk, monkeypatch, caplog):
     write_checkpoint(tmp_path, LAYOUT, create_blocks(CHAIN, LAYOUT))
-    monkeypatch.setattr(checkpointer, "READ_TIMEOUT_S", 0.1)
-    hang_disk("read_blocks")
+    monkeypatch.setattr(block_store, "READ_TIMEOUT_S", 0.1)
+    hang_disk("recover_index")
     assert (await (await start_worker(tmp_path)).set_kv_pool("pool", LAYOUT)).headers == []
     assert "KV checkpoints are disabled" in caplog.text
 
@@ -148,12 +156,12 @@ async def test_block_damaged_while_the_disk_hangs_is_never_written(start_worker,
     await run_step(client, tokens=TOKENS[:16])
     await wait_until(is_writing.is_set)
     await run_step(client, start=16)
-    await wait_until(lambda: not client.get_cache().table.seals.pending_blocks)
+    await wait_until(lambda: not client.get_cache().table.unsealed_blocks)
     flip_kv_bit(client.device, LAYOUT, 2)
     first, damaged, third = read_full_blocks(client)
     released.set()
     await wait_for_checkpoint(client, [first, third])
-    assert damaged not in client.checkpoint_path.read_bytes()
+    assert not count_stored_pages(client.checkpoint_path.read_bytes(), damaged)
     assert set(await client.get_states()) == {1, 5, 7}
 
 
@@ -165,7 +173,7 @@ async def test_failing_disk_only_disables_checkpoints(start_worker, monkeypatch,
     if failure == "no space":
         monkeypatch.setattr(checkpoint_file, "MIN_FREE_BYTES", 2**70)
     else:
-        monkeypatch.setattr(CheckpointFile, failure, raise_error)
+        monkeypatch.setattr(BlockFile, failure, raise_error)
     client = await prepare_worker(await start_worker())
     expected = await run_step(client)
     await wait_until(lambda: not client.checkpoint_path.exists())

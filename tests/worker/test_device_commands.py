@@ -8,13 +8,13 @@ from splitserve.protocol.worker import (
     BlockCopy,
     CopyBlocks,
     CopyTensor,
+    DefineLayer,
     Done,
     DropBlocks,
     FreeBuffer,
     GetTensor,
     Hello,
     LoadBlob,
-    RegisterGraph,
     SetKvPool,
     SetTensor,
     TermRefused,
@@ -88,7 +88,7 @@ async def test_copy_to_a_peer(client, start_worker):
 async def test_bad_commands_leave_state_intact(client):
     for request, reason in [
         (AllocateBuffer("b", 2**30), "out of memory"),
-        (SetKvPool("large", KvLayout(4096, 256, 8, 1, 4)), "out of memory"),
+        (SetKvPool("large", KvLayout(4096, 256, 1, 8, 4)), "out of memory"),
         (SetTensor("a", SIZE, b"x"), "size"),
         (GetTensor("missing", 0, 1), "not allocated"),
         (GetTensor("a", 0, 2**40), "size"),
@@ -97,7 +97,8 @@ async def test_bad_commands_leave_state_intact(client):
         (CopyTensor("a", 0, "a", 0, 1, peer=9), "not a member"),
         (LoadBlob("short", 1, None), "digest"),
         (LoadBlob("0" * 64, SIZE + 1, "a"), "size"),
-        (RegisterGraph(b"not a graph"), "graph"),
+        (DefineLayer(0, b"not a graph", ()), "graph"),
+        (DefineLayer(1, b"", ()), "layer is 1"),
         (Done(), "not allowed"),
     ]:
         with pytest.raises(RemoteError, match=reason):

@@ -9,25 +9,30 @@ from unittest import mock
 import pytest
 
 from splitserve.protocol.worker import AllocateBuffer, DropBlocks, FreeBuffer
-from splitserve.tensor.device import KvLayout
-from splitserve.worker.checkpoint import checkpointer
-from splitserve.worker.checkpoint import file as checkpoint_file
-from splitserve.worker.checkpoint.file import CheckpointFile
+from splitserve.worker.block_store import file as checkpoint_file
+from splitserve.worker.block_store import store as block_store
+from splitserve.worker.block_store.file import BlockFile
 from splitserve.worker.weights import blob_loader
-from splitserve.worker.weights.blob_store import BlobStore
 from tests.helpers import wait_until
 from tests.worker.core_harness import create_chain, list_keys
-from tests.worker.stored_blocks import create_blocks, write_checkpoint
+from tests.worker.socket_harness import MODEL_LAYOUT as LAYOUT
+from tests.worker.stored_blocks import (
+    count_stored_pages,
+    create_blocks,
+    load_blob,
+    open_blob_store,
+    write_checkpoint,
+)
 
-LAYOUT = KvLayout(8, 16, 2, 1, 32)
-CHAIN = create_chain([1, 2, 5])
+CHAIN = create_chain([1, 2, 5, 6])
 DISK_FULL = OSError(errno.ENOSPC, "No space left on device")
 
 
 @pytest.fixture(autouse=True)
 def shorten_retry_delays(monkeypatch):
-    monkeypatch.setattr(checkpointer, "MIN_RETRY_DELAY_S", 0.01)
-    monkeypatch.setattr(checkpointer, "MAX_RETRY_DELAY_S", 0.01)
+    monkeypatch.setattr(block_store, "MIN_RETRY_DELAY_S", 0.01)
+    monkeypatch.setattr(block_store, "MAX_RETRY_DELAY_S", 0.01)
+    monkeypatch.setattr(block_store, "SYNC_INTERVAL_S", 0.01)
     monkeypatch.setattr(blob_loader, "WRITE_RETRY_INTERVAL_S", 0.01)
 
 
@@ -42,29 +47,31 @@ async def wait_for_recovery(client):
 async def test_checkpoint_is_rewritten_without_dropped_blocks(start_worker, tmp_path):
     write_checkpoint(tmp_path, LAYOUT, blocks := create_blocks(CHAIN, LAYOUT))
     client = await start_worker(tmp_path)
+    await client.load_layers()
     with mock.patch.object(checkpoint_file, "MIN_FREE_BYTES", 2**70):
-        with mock.patch.object(CheckpointFile, "sync_changes", side_effect=DISK_FULL):
-            await client.set_kv_pool("pool", LAYOUT)
+        with mock.patch.object(BlockFile, "sync_changes", side_effect=DISK_FULL):
+            client.send_message(DropBlocks(list_keys(CHAIN[3:])))
             await wait_for_problem(client, "MiB free")  # The cause of a retry's failure.
         client.send_message(DropBlocks(list_keys(CHAIN[2:])))
         assert (await client.get_report()).disk_problem
     await wait_for_recovery(client)
     contents = client.checkpoint_path.read_bytes()
-    assert [data in contents for _, data in blocks] == [True, True, False]
+    assert [count_stored_pages(contents, pages) for _, pages in blocks] == [6, 6, 0, 0]
 
 
 async def test_retry_writes_nothing_until_all_blocks_fit(start_worker, tmp_path):
     write_checkpoint(tmp_path, LAYOUT, blocks := create_blocks(CHAIN, LAYOUT))
     client = await start_worker(tmp_path)
-    usage = mock.Mock(free=checkpoint_file.MIN_FREE_BYTES + len(blocks[0][1]))
+    await client.load_layers()
+    usage = mock.Mock(free=checkpoint_file.MIN_FREE_BYTES + sum(map(len, blocks[0][1])))
     with (
-        mock.patch.object(CheckpointFile, "sync_changes", side_effect=DISK_FULL),
-        mock.patch.object(CheckpointFile, "write_blocks") as write_blocks,
+        mock.patch.object(BlockFile, "sync_changes", side_effect=DISK_FULL),
+        mock.patch.object(BlockFile, "write_blocks") as write_blocks,
         mock.patch.object(shutil, "disk_usage", return_value=usage),
     ):
-        await client.set_kv_pool("pool", LAYOUT)
+        client.send_message(DropBlocks(list_keys(CHAIN[3:])))
         await wait_for_problem(client, "MiB free")
-    write_blocks.assert_not_called()
+    write_blocks.assert_called_once()  # For the drop.
 
 
 async def test_loaded_blobs_are_cached_without_another_download(start_worker, tmp_path):
@@ -77,7 +84,7 @@ async def test_loaded_blobs_are_cached_without_another_download(start_worker, tm
         await client.send_request(FreeBuffer("freed"))
         served_bytes = client.served_bytes
     await wait_for_recovery(client)
-    assert BlobStore(tmp_path, 2**20).load_blob(digest) == b"kept"
+    assert await load_blob(open_blob_store(tmp_path), digest) == b"kept"
     assert client.served_bytes == served_bytes
 
 
@@ -91,4 +98,4 @@ async def test_staging_waits_for_the_disk_and_does_not_block_loading(start_worke
         await client.send_request(FreeBuffer("a"))
         assert not staging.done()
     await staging
-    assert BlobStore(tmp_path, 2**20).load_blob(digest) == b"weights"
+    assert await load_blob(open_blob_store(tmp_path), digest) == b"weights"

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 from splitserve.protocol.worker import Hello
 from splitserve.worker.fencing import Origin
 from splitserve.worker.interface import CommandError
-from tests.worker.core_harness import LAYOUT, FakeNetwork, create_chain, create_step
+from tests.worker.core_harness import FakeNetwork, create_chain, create_step
 
 CHAIN = create_chain([0, 1])
 
@@ -27,7 +27,9 @@ def network():
 def test_peer_step_needs_a_current_member(network, origin, step_epoch, is_accepted):
     sender, receiver = network.workers
     network.configure_worker(receiver, [replace(sender.member, join_epoch=3), receiver.member], 3)
-    network.deliver_packet((1, create_step(CHAIN, [1], route=(0, 1), epoch=step_epoch), origin))
+    network.deliver_packet(
+        (1, create_step(CHAIN, [1], route=(0, 1), stage_index=1, epoch=step_epoch), origin)
+    )
     assert bool(receiver.runs) == is_accepted
 
 
@@ -36,7 +38,7 @@ def test_peer_step_needs_a_current_member(network, origin, step_epoch, is_accept
 def test_fence_drops_running_and_queued_steps(network, fenced_id, has_rejoined):
     receiver = network.workers[1]
     for block in range(4):
-        step = create_step(create_chain([block]), [1], route=(0, 1))
+        step = create_step(create_chain([block]), [1], route=(0, 1), stage_index=1)
         network.deliver_packet((1, step, Origin(100, 1)))
     members = [worker.member for worker in network.workers]
     fenced = members.pop(fenced_id)
@@ -53,7 +55,7 @@ def test_dropped_step_invalidates_the_block_that_it_overwrote(network):
     receiver = network.workers[1]
     receiver.run_step(create_step(CHAIN, [1, 2], route=(1,)))
     network.deliver_packet(
-        (1, create_step(create_chain([0], 9), [7], route=(0, 1)), Origin(100, 1))
+        (1, create_step(create_chain([0], 9), [7], route=(0, 1), stage_index=1), Origin(100, 1))
     )
     network.configure_worker(receiver, [receiver.member], 2)
     receiver.finish_runs()
@@ -72,7 +74,7 @@ def test_deferred_kv_is_dropped_if_its_sender_is_fenced(network):
 
 def test_kv_of_another_shard_is_ignored(network):
     sender, receiver = network.workers
-    receiver.core.attach_empty_pool("another shard", LAYOUT, 0.0)
+    receiver.attach_pool("another group")
     network.configure_worker(receiver, [sender.member, receiver.member], 2)
     sender.run_step(create_step(CHAIN, [1]))
     assert network.deliver_packets()

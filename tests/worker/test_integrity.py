@@ -11,6 +11,7 @@ from splitserve.worker.interface import CHUNK_BYTES
 from splitserve.worker.weights.buffers import WeightBuffers
 from tests.helpers import wait_until
 from tests.worker.core_harness import (
+    ALL_LAYERS,
     LAYOUT,
     FakeNetwork,
     compute_reference,
@@ -19,9 +20,11 @@ from tests.worker.core_harness import (
     decode_states,
     list_keys,
 )
+from tests.worker.socket_harness import MODEL
 from tests.worker.stored_blocks import flip_kv_bit, flip_weight_bit
-from tests.worker.test_checkpoints import SHARD, prepare_worker, run_step
+from tests.worker.test_checkpoints import prepare_worker, run_step
 
+SHARD = MODEL.build_shard(range(6), 8, 16)
 CHAIN = create_chain([3, 1, 4])
 TOKENS = list(range(10))
 
@@ -57,7 +60,7 @@ def test_damaged_block_is_dropped_with_its_running_step_and_fetched_again(networ
     assert worker.get_states() == {3: (1, 4), 4: (3, 1)}
     assert not network.packets
 
-    worker.send_command(FetchBlocks(1, list_keys(CHAIN)))
+    worker.send_command(FetchBlocks(1, list_keys(CHAIN), ALL_LAYERS))
     network.deliver_packets()
     network.advance_time(0.02)
     verify_pool(worker)
@@ -67,7 +70,7 @@ def test_damaged_block_is_dropped_with_its_running_step_and_fetched_again(networ
 def test_block_that_a_step_is_overwriting_is_not_damaged(network):
     worker = network.workers[0]
     worker.send_command(create_step(create_chain([1], 10), [7]))
-    worker.device.run_graph(worker.runs[0])
+    worker.device.run_graphs(*worker.runs[0])
     verify_pool(worker)
     worker.finish_runs()
     assert worker.events.pop().outputs == compute_reference([7])[-1]
@@ -81,7 +84,7 @@ def test_defective_worker_sends_no_result_and_no_kv(network):
     worker.core.set_defect("it is damaged")
     worker.finish_runs()
     assert not worker.events
-    peer.send_command(FetchBlocks(0, list_keys(chain)))
+    peer.send_command(FetchBlocks(0, list_keys(chain), ALL_LAYERS))
     assert [type(message).__name__ for message in network.deliver_packets()] == ["KvRead"]
     assert isinstance(worker.run_step(create_step(CHAIN, TOKENS, 9)), StepRejected)
     assert worker.get_report().defect == "it is damaged"
@@ -129,7 +132,7 @@ async def test_damaged_kv_is_found_and_is_not_a_defect(start_checks, start_worke
     client = await prepare_worker(await start_worker(has_checkpoints=False))
     await run_step(client)
     states = await client.get_states()
-    await wait_until(lambda: not client.get_cache().table.seals.pending_blocks)
+    await wait_until(lambda: not client.get_cache().table.unsealed_blocks)
     flip_kv_bit(client.device, SHARD.kv_layout, 2)
     del states[2]
     start_checks(client)

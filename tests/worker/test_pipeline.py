@@ -7,25 +7,19 @@ import pytest
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
-from splitserve.model.loader import load_model
 from splitserve.model.reference import Reference
 from splitserve.protocol.peer import KV_RANGE, KvAppend, KvPayload
 from splitserve.protocol.worker import SEGMENT, Done, FetchBlocks, pack_records
 from splitserve.rpc.connection import RemoteError
 from tests.helpers import flip_bit
 from tests.worker.core_harness import create_chain, create_step, list_keys
-from tests.worker.socket_harness import WorkerClient
+from tests.worker.socket_harness import MODEL_LAYOUT, WorkerClient
 
 MODEL = "synthetic:tiny"
 BLOCK_SIZE = 16
 CHAIN = create_chain([5, 2, 7, 0])
+SHARDS = (0, 3), (3, 6)
 PROMPT = list(range(100, 140))
-
-
-@pytest.fixture(scope="module")
-def shards():
-    model = load_model(MODEL)
-    return [model.build_shard(layers, 8, BLOCK_SIZE) for layers in (range(3), range(3, 6))]
 
 
 @pytest.fixture(scope="module")
@@ -35,9 +29,9 @@ def expected_tokens():
 
 
 @pytest.fixture
-async def clients(start_worker, shards):
+async def clients(start_worker):
     clients = [await start_worker() for _ in range(4)]
-    await asyncio.gather(*(c.load_shard(shards[c.worker_id % 2]) for c in clients))
+    await asyncio.gather(*(c.load_layers(range(*SHARDS[c.worker_id % 2])) for c in clients))
     return clients
 
 
@@ -64,7 +58,9 @@ async def test_other_copy_continues_from_replicated_kv(clients, expected_tokens,
     tokens = await generate_tokens(clients, (0, 1), PROMPT, 0, 6)
     for source, replica in zip(clients[:2], clients[2:], strict=True):
         if not has_streaming:
-            replica.send_message(FetchBlocks(source.worker_id, list_keys(CHAIN)))
+            replica.send_message(
+                FetchBlocks(source.worker_id, list_keys(CHAIN), SHARDS[source.worker_id])
+            )
         await replica.wait_for_states(await source.get_states())
     assert await generate_tokens(clients, (2, 3), tokens, len(tokens) - 1, 6) == expected_tokens
 
@@ -72,20 +68,22 @@ async def test_other_copy_continues_from_replicated_kv(clients, expected_tokens,
 @pytest.mark.parametrize("kind", ["activations", "kv"])
 @pytest.mark.parametrize("is_fenced", [True, False])
 async def test_altered_data_is_used_only_without_the_fence(
-    clients, shards, expected_tokens, kind, is_fenced
+    clients, expected_tokens, kind, is_fenced
 ):
     await connect_workers(clients, has_streaming=False)
     receiver, header = clients[3], CHAIN[0]
     if is_fenced:
         await receiver.configure_worker(clients[1:], epoch=2)
     if kind == "activations":
-        step = create_step(CHAIN, PROMPT[:BLOCK_SIZE], route=(0, 3), block_size=BLOCK_SIZE)
+        step = create_step(
+            CHAIN, PROMPT[:BLOCK_SIZE], route=(0, 3), stage_index=1, block_size=BLOCK_SIZE
+        )
         message = replace(step, inputs=np.ones((BLOCK_SIZE, 160), np.float32).tobytes())
     else:
         ranges = pack_records([(header.block, header.generation, 0, BLOCK_SIZE)], KV_RANGE)
-        data = np.ones(BLOCK_SIZE * shards[1].kv_layout.token_bytes // 2, np.float16).tobytes()
-        pool_id = xxh3_64_intdigest(receiver.graph.encode())
-        message = KvAppend(KvPayload(pool_id, [header], ranges, data), 0)
+        data = np.ones(BLOCK_SIZE * 3 * MODEL_LAYOUT.layer_token_bytes // 2, np.float16).tobytes()
+        pool_id = xxh3_64_intdigest(b"pool")
+        message = KvAppend(KvPayload(pool_id, SHARDS[1], [header], ranges, data), 0)
     peer = await WorkerClient(receiver.address, incarnation=clients[0].member.incarnation).connect()
     peer.endpoint.epoch = 1
     peer.send_message(message)
@@ -110,6 +108,6 @@ async def test_traces_of_two_routes_differ_from_the_hop_that_miscomputes(clients
     assert await get_trace((0, 1), trace=None) is None
     expected = await get_trace((0, 1))
     assert (await get_trace((2, 3)) == expected).all()
-    run_graph = clients[2].device.run_graph
-    clients[2].device.run_graph = lambda *arguments: flip_bit(run_graph(*arguments), -32)
+    run_graphs = clients[2].device.run_graphs
+    clients[2].device.run_graphs = lambda *arguments: flip_bit(run_graphs(*arguments), -32)
     assert (await get_trace((2, 3)) == expected)[0].tolist() == [True, False]

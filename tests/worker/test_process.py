@@ -7,7 +7,6 @@ import time
 
 import pytest
 
-from splitserve.model.loader import load_model
 from splitserve.protocol.worker import AllocateBuffer, GetTensor, StepResult
 from splitserve.tensor.self_test import EXPECTED_DIGEST
 from splitserve.worker.weights.blob_store import BLOB_DIRECTORY
@@ -44,7 +43,7 @@ async def start_process(tmp_path):
 )
 async def test_step_time_is_a_minimum(start_process, step_time, duration_s, overrun_count):
     _, client = await start_process(f"--step-time={step_time}")
-    await client.load_shard(load_model("synthetic:tiny").build_shard(range(6), 4, 16))
+    await client.load_layers()
     await client.configure_worker([client])
     started_at = time.monotonic()
     for block in range(2):

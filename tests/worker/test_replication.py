@@ -4,17 +4,26 @@ import random
 import pytest
 
 from splitserve.protocol.peer import KvAppend, KvRead, KvReadReply
-from splitserve.protocol.worker import BlockCopy, CopyBlocks, DropBlocks, FetchBlocks, StepResult
+from splitserve.protocol.worker import (
+    AssignLayers,
+    BlockCopy,
+    CopyBlocks,
+    DropBlocks,
+    FetchBlocks,
+    StepResult,
+)
 from splitserve.rpc import pacing
 from splitserve.tensor.device import KvLayout
 from splitserve.worker.replication.stream import ACK_INTERVAL_BYTES, MIN_WINDOW_BYTES
 from tests.worker.core_harness import (
+    ALL_LAYERS,
     LAYOUT,
     FakeNetwork,
     compute_reference,
     compute_reference_kv,
     create_chain,
     create_step,
+    decode_states,
     list_keys,
 )
 
@@ -39,7 +48,7 @@ def test_gap_is_not_applied_and_fetch_rejoins_the_stream():
     source.run_step(create_step(chain, tokens[:6], 5))
     network.deliver_packets()
     assert replica.get_states() == {}
-    replica.send_command(FetchBlocks(0, list_keys(chain)))
+    replica.send_command(FetchBlocks(0, list_keys(chain), ALL_LAYERS))
     for position in range(6, 11):
         source.run_step(create_step(chain, tokens[: position + 1], position))
         network.deliver_packet(network.packets.popleft())
@@ -55,14 +64,14 @@ def test_repeated_fetch_batches_tails_and_reads_each_once():
     for block in range(200):
         source.run_step(create_step(create_chain([block]), [block]))
     network.packets.clear()
-    fetch, messages = FetchBlocks(0, [(block, 1) for block in range(200)]), []
+    fetch, messages = FetchBlocks(0, [(block, 1) for block in range(200)], (0, 14)), []
     for _ in range(3):
         replica.send_command(fetch)
         network.now += 0.001
         messages.append(network.deliver_packet(network.packets.popleft()))
     messages += network.deliver_packets()
     assert replica.get_states() == source.get_states()
-    assert not replica.core.replica.fetcher._queue
+    assert not any(item._queue for item in replica.core.replica.fetcher._fetchers.values())
     assert count_kv_bytes(messages) == 200 * layout.token_bytes
     read_count = sum(isinstance(message, KvRead) for message in messages)
     # The pacer's request size sets the count. The first few reads are smaller.
@@ -137,9 +146,12 @@ class RandomCoordinator:
     def create_command(self, worker_id):
         generator = self.generator
         chain, tokens = generator.choice(self.sequences)
-        (kind,) = generator.choices(["step", "fetch", "fork", "drop"], [30, 4, 2, 1])
+        (kind,) = generator.choices(["step", "fetch", "fork", "drop", "assign"], [30, 4, 2, 1, 1])
         if kind == "fetch":
-            return FetchBlocks(generator.randrange(3), list_keys(chain))
+            layers = generator.choice([ALL_LAYERS, (0, 1), (1, 2)])
+            return FetchBlocks(generator.randrange(3), list_keys(chain), layers)
+        if kind == "assign":
+            return AssignLayers(0, generator.choice([[0], [1], *4 * [[0, 1]]]))
         if kind == "drop":
             return DropBlocks([generator.choice(list_keys(chain))])
         if kind == "fork":
@@ -161,7 +173,7 @@ def test_valid_kv_is_correct_under_loss_reordering_and_duplication(seed):
         if choice < 0.25:
             worker.send_command(coordinator.create_command(worker.member.worker_id))
         elif choice < 0.35 and worker.runs:
-            worker.device.run_graph(worker.runs[0])  # Kernels write before the core has a result.
+            worker.device.run_graphs(*worker.runs[0])  # Kernels write before the core has a result.
         elif choice < 0.55 and worker.runs:
             worker.finish_run()
         elif choice < 0.95 and network.packets:
@@ -171,10 +183,11 @@ def test_valid_kv_is_correct_under_loss_reordering_and_duplication(seed):
                 network.deliver_packet(packet)
         else:
             network.advance_time(0.05)
-        if not worker.runs:
-            for block, (generation, length) in worker.get_states().items():
+        for layer in () if worker.runs else range(LAYOUT.layer_count):
+            states = decode_states(worker.get_report().block_states, layer)
+            for block, (generation, length) in states.items():
                 expected = b"".join(coordinator.expected_kv[generation][:length])
-                assert worker.device.pool[block, :length].tobytes() == expected
+                assert worker.device.pool[block, :length, layer].tobytes() == expected
     events = [event for worker in network.workers for event in worker.events]
     results = [event for event in events if isinstance(event, StepResult)]
     assert results

@@ -10,6 +10,7 @@ from splitserve.protocol.worker import (
     AttachScheduler,
     CheckLiveness,
     CopyTensor,
+    DefineLayer,
     Done,
     DropBlocks,
     FreeBuffer,
@@ -17,7 +18,6 @@ from splitserve.protocol.worker import (
     Hello,
     LoadBlob,
     Poll,
-    RegisterGraph,
     SetKvPool,
     SetTensor,
 )
@@ -67,7 +67,7 @@ async def test_member_cannot_take_control_or_write_weights(workers, roles):
         AllocateBuffer("a", 1),
         FreeBuffer("a"),
         SetKvPool("", None),
-        RegisterGraph(b""),
+        DefineLayer(0, b"", ()),
     ):
         with pytest.raises(RemoteError, match="not allowed"):
             await peer.send_request(request)

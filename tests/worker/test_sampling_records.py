@@ -21,7 +21,7 @@ def send_delta(worker, *fields):
     worker.send_command(replace(step, sampling=[SamplingDelta(*fields)]))
     if not worker.runs:
         return worker.events.pop()
-    [record] = worker.runs[0].sampling
+    [record] = worker.runs[0][1].sampling
     worker.finish_runs()
     return record
 

@@ -36,7 +36,7 @@ def test_late_kv_stream_does_not_restore_dropped_blocks(is_repeated, has_takeove
     replica.send_command(DropBlocks(list_keys(CHAIN)))
     if has_takeover:
         start_term(replica, 2)
-    assert isinstance(replica.run_step(replace(STEP, route=(1,))), StepRejected)
+    assert isinstance(replica.run_step(replace(STEP, route=(1, 1))), StepRejected)
     network.packets.extend(packets)
     assert network.deliver_packets()
     assert replica.get_states() == {}

@@ -1,7 +1,8 @@
-"""`splitserve worker`: a remote device that holds one shard."""
+"""`splitserve worker`: a remote device that holds layers of a model."""
 
 import contextlib
 import os
+import socket
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -34,7 +35,7 @@ def run_worker(
         Path | None,
         typer.Option(
             "--dir",
-            help="The directory of the weight cache and the KV checkpoint.",
+            help="The directory of the weight cache and the stored KV.",
             show_default="~/.cache/splitserve/worker-PORT",
         ),
     ] = None,
@@ -52,8 +53,15 @@ def run_worker(
     ] = "64GiB",
     kv_checkpoints: Annotated[
         bool,
-        typer.Option(help="Keep full KV blocks on disk, so that a restart does not lose them."),
+        typer.Option(help="Keep KV on disk, for restarts and for backups that exceed the memory."),
     ] = True,
+    failure_domain: Annotated[
+        str | None,
+        typer.Option(
+            help="A name shared by workers that may fail together, such as a rack.",
+            show_default="the host name",
+        ),
+    ] = None,
     # Reproduces the timing of a large model with a small one. It is off because it only slows a
     # worker down; turn it on for benchmarks. See journal/step-overhead.md.
     step_time: Annotated[
@@ -63,42 +71,52 @@ def run_worker(
             help="Emulate a slower device: the minimum step time per layer.",
         ),
     ] = None,
+    # Reproduces the load times of a large model with a small one. It is off for the same reason.
+    # See journal/layer-storage.md.
+    disk_rates_file: Annotated[
+        Path | None,
+        typer.Option(
+            help="Emulate a slower disk: a JSON file with read_rate and write_rate in bytes/s. "
+            "It may be created or changed at any time."
+        ),
+    ] = None,
 ) -> None:
-    """Run a worker. A coordinator gives it a shard."""
+    """Run a worker. A coordinator assigns it layers."""
     from splitserve.tensor.kernels.compiler import set_fallback_cache_directory
 
     directory = directory or _get_default_directory(port)
     set_fallback_cache_directory(directory / "kernels")  # The imports below compile kernels.
 
-    from splitserve.worker.checkpoint.checkpointer import Checkpointer
-    from splitserve.worker.checkpoint.file import CheckpointStore
     from splitserve.worker.execution.device_thread import DeviceThread, RunnerFactory
     from splitserve.worker.execution.step_time import StepTimeEmulator, parse_step_time
-    from splitserve.worker.lease import ClusterLease
     from splitserve.worker.server import WorkerServer, serve_worker
-    from splitserve.worker.weights.blob_store import BlobStore
+    from splitserve.worker.storage import open_directory
 
     loaded_credentials = load_credentials(credentials)
     require_credentials(host, loaded_credentials)
     memory_limit = _get_default_memory_limit() if memory is None else parse_size(memory)
-    create_runner: RunnerFactory = DeviceThread
-    if step_time is not None:
-        create_runner = partial(StepTimeEmulator, parse_step_time(step_time))
-    store = BlobStore(directory, parse_size(cache_size))
-    checkpointer = Checkpointer(CheckpointStore(directory), is_enabled=kv_checkpoints)
+    emulated_time = None if step_time is None else parse_step_time(step_time)
+    worker_directory = open_directory(
+        directory, parse_size(cache_size), stores_kv=kv_checkpoints, disk_rates_path=disk_rates_file
+    )
 
     # Loading the kernels can take seconds, so the options are checked first.
+    from splitserve.tensor import speed as speed_benchmark
     from splitserve.tensor.cpu import CpuDevice
 
-    device = CpuDevice(memory_limit, threads)
+    create_runner: RunnerFactory = DeviceThread
+    if emulated_time:
+        create_runner, speed = partial(StepTimeEmulator, emulated_time), emulated_time.speed
+    else:
+        speed = speed_benchmark.measure_speed(CpuDevice(speed_benchmark.MEMORY_BYTES, threads))
     create_server = partial(
         WorkerServer,
-        device,
-        store,
-        checkpointer,
-        ClusterLease(directory),
+        CpuDevice(memory_limit, threads),
+        worker_directory,
         loaded_credentials,
         create_runner,
+        failure_domain=failure_domain or socket.gethostname(),
+        speed=speed,
     )
     run_node(serve_worker(create_server, host, port))
 

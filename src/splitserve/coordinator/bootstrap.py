@@ -134,4 +134,7 @@ async def _query_workers(
     for name in names:
         if (other := names_by_incarnation.setdefault(infos[name].incarnation, name)) != name:
             raise UserError(f"{other} and {name} in --rpc are the same worker process")
-    return [WorkerSpec(infos[name].memory_limit, name) for name in names]
+    return [
+        WorkerSpec(infos[name].memory_limit, name, infos[name].failure_domain, infos[name].speed)
+        for name in names
+    ]

@@ -29,7 +29,7 @@ class WorkerDisconnected:
 class KvPoolReady:
     worker_id: int
     handle: str
-    graph: str  # The digest that the shard's graph will have.
+    graph: str = ""
 
 
 @dataclass(slots=True)

@@ -2,7 +2,7 @@
 
 from splitserve.membership.effects import Effect, SendToScheduler
 from splitserve.membership.replica import Replica
-from splitserve.placement.layout import Assignment
+from splitserve.placement.layout import Assignment, Placement
 from splitserve.placement.topology import Slot
 from splitserve.protocol.scheduler import (
     GroupStatus,
@@ -11,7 +11,7 @@ from splitserve.protocol.scheduler import (
     ReplicaStatus,
     UpdateReplica,
 )
-from splitserve.protocol.worker import AttachScheduler, Configure, Member
+from splitserve.protocol.worker import AttachScheduler, Configure, KvTarget, Member
 
 
 class Group:
@@ -132,7 +132,7 @@ class Group:
             other.set_substitute(False)
         self._send_change(RemoveReplica(replica.worker.worker_id, is_fenced=True))
 
-    def configure_replicas(self, version: int, epoch: int) -> None:
+    def configure_replicas(self, version: int, epoch: int, placement: Placement) -> None:
         """Tell each replica that has its KV pool about the members admitted by `epoch`."""
         shards: dict[int, set[int]] = {}
         members = []
@@ -143,17 +143,23 @@ class Group:
                 members.append(
                     Member(worker_id, record.address, record.incarnation, record.join_epoch)
                 )
+        boundaries = (0, *(stop for _, stop in placement.layer_ranges))
         for worker_id, hosted in shards.items():
             replica = self.replicas[worker_id]
             if replica.pool is None:
                 continue
-            peers = [other for other in shards if shards[other] & hosted and other != worker_id]
+            peers = [
+                KvTarget(other, placement.layer_ranges[shard])
+                for other in shards
+                if other != worker_id
+                for shard in sorted(shards[other] & hosted)
+            ]
             next_shards = {shard + 1 for shard in hosted}
             configuration = Configure(
                 version,
                 epoch,
                 worker_id,
-                replica.pool.graph,
+                boundaries,
                 members,
                 replicas=peers if self._streams_kv else [],
                 successors=[

@@ -384,7 +384,12 @@ class Membership:
             sources = list_blob_sources(self.record, worker_id)
             self._effects.append(
                 effects.ProvisionWorker(
-                    worker_id, replica.slot, sources, replica.assignment, replica.block_count
+                    worker_id,
+                    replica.slot,
+                    sources,
+                    replica.assignment,
+                    replica.block_count,
+                    self.record.placement.tail_block_count,
                 )
             )
         elif self._is_available(worker):
@@ -528,7 +533,9 @@ class Membership:
         self._reconcile_workers()
 
     def _configure_group(self, group: Group) -> None:
-        group.configure_replicas(next(self._configuration_versions), self.epochs.committed)
+        group.configure_replicas(
+            next(self._configuration_versions), self.epochs.committed, self.record.placement
+        )
 
     def _start_missing_groups(self, epoch: int) -> None:
         streams_kv = self._settings.replication.policy.streams_kv

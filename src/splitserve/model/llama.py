@@ -60,7 +60,11 @@ def _list_layer_tensors(config: ModelConfig, layer: int) -> Shapes:
 
 
 def build_graph(
-    config: ModelConfig, layers: range, weights: Mapping[str, ops.Weight], vocabulary: bytes
+    config: ModelConfig,
+    layers: range,
+    weights: Mapping[str, ops.Weight],
+    vocabulary: bytes,
+    first_kv_layer: int = 0,
 ) -> ops.Graph:
     """Return the graph of `layers`. The first shard embeds token ids and the last one samples."""
     graph = ops.Graph()
@@ -92,7 +96,7 @@ def build_graph(
     else:
         hidden = graph.add_op(ops.Input(config.hidden_size))
 
-    for kv_layer, layer in enumerate(layers):
+    for kv_layer, layer in enumerate(layers, first_kv_layer):
         prefix = f"model.layers.{layer}"
         normalized = add_norm(hidden, f"{prefix}.input_layernorm")
         attention = add_attention(normalized, f"{prefix}.self_attn", kv_layer)

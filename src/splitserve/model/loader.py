@@ -51,8 +51,12 @@ class Model:
         block_size: int = BLOCK_SIZE,
         *,
         include_padding: bool = True,
+        first_kv_layer: int = 0,
     ) -> Shard:
-        """Describe the buffers, KV pool and graph of `layers`, without reading any weights."""
+        """Describe the buffers, KV pool and graph of `layers`, without reading any weights.
+
+        The graph uses the layers of a KV pool from `first_kv_layer` on.
+        """
         config = self.config
         if layers.step != 1 or not 0 <= layers.start < layers.stop <= config.layer_count:
             raise ValueError(f"expected consecutive layers below {config.layer_count}: {layers}")
@@ -75,7 +79,9 @@ class Model:
         return Shard(
             tuple(buffers.values()),
             KvLayout(block_count, block_size, len(layers), config.kv_head_count, config.head_size),
-            encode_graph(llama.build_graph(config, layers, weights, self.vocabulary)),
+            encode_graph(
+                llama.build_graph(config, layers, weights, self.vocabulary, first_kv_layer)
+            ),
         )
 
 

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from splitserve.protocol.inventory import ListBlocks
 from splitserve.protocol.message import Message
 from splitserve.protocol.worker import (
     AttachScheduler,
@@ -12,6 +13,7 @@ from splitserve.protocol.worker import (
     DeviceCommand,
     Done,
     Hello,
+    LayerRange,
     ReadBlob,
     Record,
     Step,
@@ -24,9 +26,10 @@ KV_RANGE = np.dtype(
 
 
 class KvPayload(Record, frozen=True):
-    # A hash of the pool's handle. All shards use the same blocks and generations, so only this
+    # A hash of the pool's handle. All groups use the same blocks and generations, so only this
     # field tells their KV apart when a worker has an outdated configuration.
     pool_id: int
+    layers: LayerRange
     headers: list[BlockHeader]  # For the ranges at offset 0.
     ranges: bytes  # Packed KV_RANGE records.
     data: bytes
@@ -47,6 +50,7 @@ class KvRead(Message):
     """Asks for the valid part of `ranges`, in order, up to `token_limit` tokens in total."""
 
     read_id: int
+    layers: LayerRange
     ranges: bytes  # Packed KV_RANGE records.
     token_limit: int
 
@@ -66,6 +70,7 @@ PeerMessage = Step | StepResult | KvAppend | KvAck | KvRead | KvReadReply | Ping
 ToWorker = (
     Hello
     | CheckLiveness
+    | ListBlocks
     | AttachScheduler
     | DeviceCommand
     | ControlMessage

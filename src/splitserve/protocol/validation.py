@@ -55,6 +55,7 @@ def validate_worker_event(
     if (
         (states["block"].view(np.uint32) >= block_count).any()
         or (states["valid_length"].view(np.uint16) > block_size).any()
+        or (states["start_layer"].view(np.uint16) > states["stop_layer"]).any()
         or not all(0 <= h.block < block_count and 0 < h.generation < 2**63 for h in headers)
     ):
         raise InvalidMessageError(f"a block is outside the pool of {block_count} blocks")

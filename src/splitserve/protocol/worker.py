@@ -20,7 +20,9 @@ NO_BLOCK = -1
 TRACE_DIGEST_SIZE = 8
 
 Route = tuple[int, ...]  # One worker id per shard.
+LayerRange = tuple[int, int]  # The start and the stop of consecutive layers of the model.
 Unsigned = Annotated[int, msgspec.Meta(ge=0)]
+LayerIndex = Annotated[int, msgspec.Meta(ge=0, lt=2**15)]
 
 
 class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -60,12 +62,14 @@ class TermRefused(Message):
 class AttachScheduler(Message):
     """Make this connection the one for `ControlMessage`s and `WorkerEvent`s.
 
-    The worker accepts it, and each later message on it, only while all three fields match.
+    The worker accepts it, and each later message on it, only while the first three fields
+    match, and no scheduler with a later `epoch` has attached.
     """
 
     term: int  # Of the latest `Hello`.
     incarnation: int
     kv_pool: str  # The handle of the latest `SetKvPool`, which differs between groups.
+    epoch: int = 0  # At which the scheduler started.
 
 
 class WorkerInfo(Message):
@@ -75,8 +79,11 @@ class WorkerInfo(Message):
     self_test_digest: str
     buffers: dict[str, int]
     kv_pool: str | None
-    graphs: list[str]
+    defined_layer_count: int  # Of `kv_pool`.
+    is_loaded: bool  # It has an assignment, and `AwaitLayers` would complete at once.
     defect: str | None = None  # As in `Report`.
+    failure_domain: str = ""  # Workers in one domain may fail together.
+    speed: Annotated[float, msgspec.Meta(gt=0, le=1e12)] = 1.0  # Relative to other workers.
 
 
 class AllocateBuffer(Message):
@@ -143,14 +150,44 @@ class ReadBlob(Message):
 
 
 class SetKvPool(Message):
-    """Replace the KV pool, unless it has this handle and layout. A None layout frees it."""
+    """Replace the KV pool and its layers, unless it has this handle and layout.
+
+    The layout covers the whole model, and only assigned layers take memory. None frees the pool.
+    """
 
     handle: str
     layout: KvLayout | None
 
 
-class RegisterGraph(Message):
+class BlobSpec(Record, frozen=True):
+    digest: str
+    size: Unsigned
+
+
+class BufferSpec(Record, frozen=True):
+    handle: str  # Equal handles mean equal contents, so layers can share a buffer.
+    blobs: tuple[BlobSpec, ...]  # The contents, in order.
+
+    @property
+    def size(self) -> int:
+        return sum(blob.size for blob in self.blobs)
+
+
+class DefineLayer(Message):
+    """Describe a layer of the KV pool, so that the worker can load it whenever it is assigned."""
+
+    layer: int
     encoded_graph: bytes
+    buffers: tuple[BufferSpec, ...]
+
+
+class AwaitLayers(Message):
+    """The reply is `LoadProgress`, as soon as the served layers are in memory or make progress."""
+
+
+class LoadProgress(Message):
+    is_complete: bool
+    missing_bytes: Unsigned  # Of the served layers' weights.
 
 
 # Membership
@@ -165,16 +202,47 @@ class Member(Record, frozen=True):
     join_epoch: int
 
 
+class KvTarget(Record, frozen=True):
+    """A member that hosts `layers`, and so receives the KV that others compute for them."""
+
+    worker_id: int
+    layers: LayerRange
+
+
 class Configure(Message):
     """The worker's role. Ignored unless `version` exceeds the last one, which spans terms."""
 
     version: int
     epoch: int
     worker_id: int
-    graph: str  # The digest of the graph that steps run.
+    shard_boundaries: tuple[LayerIndex, ...]  # The first layer of each shard, then the layer count.
     members: list[Member]  # The worker's group, with the worker itself unless it is fenced.
-    replicas: list[int]  # The members to which the worker streams the KV that it computes.
+    replicas: list[KvTarget]
     successors: list[int]  # The members to which it may have to forward a step.
+
+
+class AssignLayers(Message):
+    """The layers that the worker hosts. It erases the KV of all others.
+
+    The longest prefix of `served + backups` that fits is kept in memory, and the rest on disk.
+    Loading `served` preempts all other disk work. A step may use any layer that is in memory.
+    """
+
+    version: int  # Ignored if lower than the last one for this KV pool.
+    served: list[int]
+    backups: list[int] = msgspec.field(default_factory=list)
+    # By layer, as `LoadBlob.peers`.
+    blob_sources: dict[int, tuple[str, ...]] = msgspec.field(default_factory=dict)
+
+
+class Residency(IntEnum):
+    """Where a layer is. In every state but `NONE`, it accepts and reports KV."""
+
+    NONE = 0
+    STAGING = 1  # The worker lacks some of its weights.
+    DISK = 2
+    LOADING = 3  # From the worker's own disk.
+    MEMORY = 4  # It runs steps, and its KV can be fetched.
 
 
 # Steps and KV blocks
@@ -236,9 +304,10 @@ class MaskStatus(IntEnum):
 class Step(Message, omit_defaults=True):
     """A micro-batch. Each worker on `route` replaces `inputs` with its output and forwards it.
 
-    A segment may depend on an earlier segment of the same step.
+    A worker runs consecutive shards as one stage, and may have several stages on a route. A segment
+    may depend on an earlier segment of the same step.
 
-    Unless `trace` is None, each worker appends one digest of TRACE_DIGEST_SIZE bytes per sampled
+    Unless `trace` is None, each stage appends one digest of TRACE_DIGEST_SIZE bytes per sampled
     segment: of its output for that segment's last row, or of the token id.
     """
 
@@ -253,6 +322,7 @@ class Step(Message, omit_defaults=True):
     is_chainable: bool = False  # The last worker sends the token ids to the first one too.
     # By index in `sampling`.
     constraints: dict[int, ConstraintDelta] = msgspec.field(default_factory=dict)
+    stage_index: int = 0  # The index in `route` of the first shard that the receiver runs.
 
 
 class StepResult(Message, omit_defaults=True):
@@ -317,6 +387,7 @@ class RejectionCode(IntEnum):
     NO_KV_POOL = 3  # The worker can run no step.
     INVALID_STEP = 4  # The cause of these two is either the worker or one of the step's rows.
     DEVICE_ERROR = 5
+    LAYER_NOT_IN_MEMORY = 6  # The route is based on an outdated `Report.residency`.
 
 
 class StepRejected(Message):
@@ -352,10 +423,14 @@ class DropBlocks(Message):
 
 
 class FetchBlocks(Message):
-    """Replace the worker's catch-up queue: it pulls what it lacks of `blocks`, in order, paced."""
+    """Pull what the worker lacks of `blocks` in `layers`, in order, paced.
+
+    It replaces every earlier fetch whose layers overlap. `source` must have the layers in memory.
+    """
 
     source: int
     blocks: list[tuple[int, int]]  # (block, generation)
+    layers: LayerRange
 
 
 class Scrub(Message):
@@ -364,7 +439,16 @@ class Scrub(Message):
 
 # Progress
 
-BLOCK_STATE = np.dtype([("block", "<i4"), ("generation", "<i8"), ("valid_length", "<i2")])
+# A block has one record for each run of consecutive hosted layers with the same valid length.
+BLOCK_STATE = np.dtype(
+    [
+        ("block", "<i4"),
+        ("generation", "<i8"),
+        ("valid_length", "<i2"),
+        ("start_layer", "<i2"),
+        ("stop_layer", "<i2"),
+    ]
+)
 
 
 class Poll(Message):
@@ -373,6 +457,7 @@ class Poll(Message):
     poll_id: int
     since: int  # The last `Report.change_count` received; 0 asks for the whole inventory.
     probe: list[int]  # Members to ping, which then list this worker in `Report.probed_by`.
+    is_inventory: bool = False  # Implied if `since` is 0. It asks for the headers too.
 
 
 class FinishedStep(Record, frozen=True):
@@ -381,6 +466,12 @@ class FinishedStep(Record, frozen=True):
     duration_us: Unsigned  # On the device, without the time in the queue.
     age_us: int  # Since it finished.
     wait_us: Unsigned  # From its arrival until the steps before it had finished.
+    stage_index: int = 0
+
+
+class DiskStatus(Record, frozen=True):
+    read_rate: Unsigned = 0  # Of recent large reads, in bytes per second; 0 before the first.
+    written_bytes: Unsigned = 0  # By this process.
 
 
 class Report(Message):
@@ -390,7 +481,7 @@ class Report(Message):
     configuration_version: int
     change_count: int  # It starts at 1, and grows with each change to any block.
     block_states: bytes  # BLOCK_STATE of the blocks changed after `since`; for 0, of those in use.
-    headers: list[BlockHeader] | None  # Of the blocks in use if `since` was 0, else None.
+    headers: list[BlockHeader] | None  # Those assigned after `since`, for an inventory; else None.
     pending_steps: list[int]  # Received and not finished, oldest first.
     running_us: int  # How long the first pending step has been first.
     running_row_count: int
@@ -399,7 +490,12 @@ class Report(Message):
     step_count: int
     overrun_count: int  # Steps whose kernels outlasted the emulated step time.
     defect: str | None = None  # Why the worker runs no steps and sends no KV until it restarts.
-    disk_problem: str | None = None  # Why a restart would lose KV or weights. The worker serves.
+    disk_problem: str | None = None  # Why its disk lacks KV or weights. The worker still serves.
+    disk: DiskStatus = DiskStatus()
+    pending_stage_indices: list[int] = msgspec.field(default_factory=list)  # Of `pending_steps`.
+    assignment_version: int = 0
+    served_layers: list[int] | None = None  # Of that assignment, whenever `headers` is not None.
+    residency: bytes = b""  # One `Residency` per layer of the KV pool.
 
 
 DeviceCommand = (
@@ -410,10 +506,10 @@ DeviceCommand = (
     | CopyTensor
     | LoadBlob
     | SetKvPool
-    | RegisterGraph
+    | DefineLayer
+    | AwaitLayers
 )
-ControlMessage = (
-    Configure | Step | ChainedStep | CopyBlocks | DropBlocks | FetchBlocks | Scrub | Poll
-)
+BlockCommand = CopyBlocks | DropBlocks | FetchBlocks
+ControlMessage = Configure | AssignLayers | Step | ChainedStep | BlockCommand | Scrub | Poll
 WorkerEvent = StepResult | StepRejected | Report
-FromWorker = WorkerEvent | WorkerInfo | TermRefused | Done | Data | ReadBlob
+FromWorker = WorkerEvent | WorkerInfo | TermRefused | Done | Data | LoadProgress | ReadBlob

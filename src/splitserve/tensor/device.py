@@ -2,15 +2,18 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import Protocol, TypeAlias
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from splitserve.tensor.grammar import Matcher
+from splitserve.tensor.program import LANES
 
 BLOCK_SIZE = 256  # Tokens per KV block.
+
+Blocks: TypeAlias = NDArray[np.intp]
 
 
 class DeviceError(Exception):
@@ -18,17 +21,38 @@ class DeviceError(Exception):
 
 
 class KvLayout(msgspec.Struct, frozen=True):
-    """The shape of a paged float16 KV pool. A block holds `block_size` tokens of every layer."""
+    """The shape of a paged float16 KV pool.
+
+    A block holds `block_size` tokens of every layer, and a page is one layer of one block.
+    """
 
     block_count: int
     block_size: int
     layer_count: int
     head_count: int
     head_size: int
+    tail_block_count: int = 0  # The pages that a sparse layer may have in memory.
+
+    @property
+    def layer_token_bytes(self) -> int:
+        return self.head_count * self.head_size * 4
 
     @property
     def token_bytes(self) -> int:
-        return self.layer_count * self.head_count * self.head_size * 4
+        return self.layer_count * self.layer_token_bytes
+
+    @property
+    def page_bytes(self) -> int:
+        return -(-self.block_size // LANES) * LANES * self.layer_token_bytes
+
+    @property
+    def layer_bytes(self) -> int:
+        return self.block_count * self.block_size * self.layer_token_bytes
+
+    @property
+    def tail_bytes(self) -> int:
+        block_count = min(self.tail_block_count, self.block_count)
+        return block_count * self.block_size * self.layer_token_bytes
 
     @property
     def total_bytes(self) -> int:
@@ -53,10 +77,16 @@ class Batch:
     masks: Mapping[int, bytes] = field(default_factory=dict)
 
 
+class KvRegion(Protocol):
+    """The memory of one layer of a KV pool."""
+
+    view: memoryview  # The pages of all blocks, in order.
+
+
 class Device(Protocol):
     """Buffers, one KV pool and graphs, within a memory limit. Refusals raise `DeviceError`.
 
-    One `run_graph` call at a time may run on another thread, concurrently with any other method.
+    One `run_graphs` call at a time may run on another thread, concurrently with any other call.
     """
 
     @property
@@ -64,7 +94,7 @@ class Device(Protocol):
 
     @property
     def memory_used(self) -> int:
-        """The sum of the buffer sizes and `KvLayout.total_bytes`."""
+        """The sizes of the buffers, and `layer_bytes` or `tail_bytes` for each layer of KV."""
 
     def list_buffers(self) -> dict[str, int]:
         """Return the size of each buffer by handle."""
@@ -72,32 +102,65 @@ class Device(Protocol):
     def allocate_buffer(self, handle: str, size: int) -> None:
         """Allocate a zeroed buffer, unless `handle` already has this size."""
 
-    def free_buffer(self, handle: str) -> None:
+    def map_buffer(self, handle: str, size: int) -> memoryview:
+        """Replace the buffer with one whose contents are undefined, for the caller to fill."""
+
+    def free_buffer(self, handle: str, *, is_recycled: bool = False) -> None:
         """Free the buffer and unregister the graphs that use it."""
+
+    def release_recycled_memory(self) -> None:
+        """Unmap the recycled buffers and replaced KV regions that no allocation has reused."""
 
     def write_buffer(self, handle: str, offset: int, data: bytes | memoryview) -> None: ...
 
     def read_buffer(self, handle: str, offset: int, size: int) -> bytes: ...
 
-    def set_kv_pool(self, layout: KvLayout | None) -> None:
-        """Replace the KV pool with an empty one, or free it, and unregister all graphs."""
+    def set_kv_pool(self, layout: KvLayout | None, *, is_allocated: bool = True) -> None:
+        """Replace the KV pool with an empty one, or free it, and unregister all graphs.
 
-    def read_kv(self, ranges: NDArray[np.int32]) -> bytes:
-        """Return `token_bytes` per token for `ranges`: rows of (block, offset, token count).
+        Unless `is_allocated`, the new pool has no layer so far.
+        """
+
+    def add_kv_layer(self, layer: int) -> None:
+        """Add a sparse layer, unless the pool has `layer`. No graph can use a sparse layer."""
+
+    def allocate_kv_region(self, blocks: Blocks, *, is_sparse: bool) -> KvRegion:
+        """Return a region that is zeroed, but for the pages of `blocks`: the caller fills them."""
+
+    def replace_kv_region(self, layer: int, region: KvRegion, kept_blocks: Blocks) -> None:
+        """Move `layer` to `region` with the pages of `kept_blocks`, and unregister its graphs."""
+
+    def remove_kv_layer(self, layer: int) -> None: ...
+
+    def read_kv(self, ranges: NDArray[np.int32], layers: range | None = None) -> bytes:
+        """Return the KV of `layers`, by default all, for rows of (block, offset, token count).
 
         The result is token-major, so it can be split at any token boundary.
         """
 
-    def write_kv(self, ranges: NDArray[np.int32], data: bytes | memoryview) -> None:
+    def write_kv(
+        self, ranges: NDArray[np.int32], data: bytes | memoryview, layers: range | None = None
+    ) -> None:
         """Store data in the format of `read_kv`."""
+
+    def read_kv_page(self, layer: int, block: int, token_count: int) -> bytes:
+        """Return a page as a `KvRegion` holds it, with zeros for all but its leading tokens."""
+
+    def write_kv_page(self, layer: int, block: int, page: bytes, token_count: int) -> None:
+        """Store the leading tokens of a result of `read_kv_page`."""
+
+    def erase_kv_page(self, layer: int, block: int, offset: int) -> None:
+        """Zero the tokens from `offset` on. In a sparse layer, an empty page takes no memory."""
 
     def list_graphs(self) -> list[str]: ...
 
     def register_graph(self, encoded_graph: bytes) -> str:
         """Validate a graph against the buffers and the KV pool. Return its BLAKE3 hex digest."""
 
-    def run_graph(self, digest: str, batch: Batch) -> bytes:
-        """Validate and run `batch`, without holding the GIL while it computes.
+    def run_graph(self, digest: str, batch: Batch) -> bytes: ...
+
+    def run_graphs(self, digests: tuple[str, ...], batch: Batch) -> bytes:
+        """Validate `batch` and run it through the graphs in turn, without holding the GIL.
 
         Return the float32 hidden state per row, or the int32 token id per output row followed by
         the log probabilities of the rows that request them.

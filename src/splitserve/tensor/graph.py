@@ -5,6 +5,7 @@ their indices. Op 0 is `Input` or `Embedding`. The last value is the graph's out
 """
 
 import decimal
+from collections.abc import Sequence
 
 import blake3
 import msgspec
@@ -122,6 +123,18 @@ class Graph(msgspec.Struct, forbid_unknown_fields=True):
         """Append `op` and return the index of its value."""
         self.ops.append(op)
         return len(self.ops) - 1
+
+
+def link_graphs(graphs: Sequence[Graph]) -> Graph:
+    """Return one graph in which each graph's output replaces op 0 of the next."""
+    linked = Graph(list(graphs[0].ops))
+    for graph in graphs[1:]:
+        offset = len(linked.ops) - 1
+        for op in graph.ops[1:]:
+            names = _OPERAND_FIELDS.intersection(op.__struct_fields__)
+            operands = {name: getattr(op, name) + offset for name in names}
+            linked.add_op(msgspec.structs.replace(op, **operands))
+    return linked
 
 
 def encode_graph(graph: Graph) -> bytes:

@@ -14,7 +14,7 @@ from splitserve.tensor.grammar import GrammarError, GrammarVocabulary, load_voca
 from splitserve.tensor.graph import Graph, Op, Weight
 from splitserve.tensor.kv_pool import KvPool
 from splitserve.tensor.layout import BLOCK_FORMATS, get_packed_size, round_up
-from splitserve.tensor.memory import Region, get_address
+from splitserve.tensor.memory import Region, SparseRegion, get_address
 from splitserve.tensor.program import (
     ACTIVATION_BYTES,
     GROUP_COLUMNS,
@@ -89,13 +89,13 @@ def lower_graph(
         output_row_bytes=4 if is_sampled else 4 * output.width,
         is_output_selected=output.is_selected,
         logit_count=output.width if is_sampled else 0,
-        grammar_vocabulary=_load_grammar_vocabulary(graph.ops[-1]),
+        grammar_vocabulary=load_grammar_vocabulary(graph.ops[-1]),
         kv_pool=kv_pool if any(isinstance(op, ops.Attention) for op in graph.ops) else None,
         allocations=lowering.allocations,
     )
 
 
-def _load_grammar_vocabulary(op: ops.Op) -> GrammarVocabulary | None:
+def load_grammar_vocabulary(op: ops.Op) -> GrammarVocabulary | None:
     if not isinstance(op, ops.Sample) or not op.vocabulary:
         return None
     try:
@@ -246,12 +246,16 @@ class _Lowering:
     ) -> Iterator[Instruction]:
         pool = self._kv_pool
         assert pool is not None
+        region = pool.get_region(layer)
+        if isinstance(region, SparseRegion):
+            raise DeviceError(f"layer {layer} of the KV pool is sparse")
+        self.allocations.append(region)
         head_count, head_size = pool.layout.head_count, pool.layout.head_size
         create = partial(
             Instruction,
             width=width,
             inner_size=head_size,
-            kv=pool.get_layer_address(layer),
+            kv=region.address,
             kv_head_count=head_count,
             kv_head_bytes=pool.head_bytes,
         )

@@ -124,11 +124,12 @@ class Context(NamedTuple):
 
 
 class PoolShape(NamedTuple):
-    """A KV pool, for copies. `tensor.kv_pool` describes the layout."""
+    """Consecutive layers of a KV pool, for copies. `tensor.kv_pool` describes the layout."""
 
-    address: int
+    layer_addresses: int  # The address of one int64 per layer.
+    layer_count: int
     block_count: int
     block_size: int
     page_slots: int
-    head_count: int  # Of all layers together.
+    head_count: int
     head_size: int

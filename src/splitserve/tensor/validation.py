@@ -20,7 +20,7 @@ MAX_ROWS = 16384
 MAX_POSITIONS = 2**24
 MAX_SCRATCH_BYTES = 2**30  # Outside the device's memory limit; mapped as batches need it.
 MAX_BUFFERS = 16384
-MAX_GRAPHS = 64
+MAX_GRAPHS = 1024
 MAX_HANDLE_LENGTH = 512
 MAX_ROPE_FREQUENCY = 1024
 
@@ -51,6 +51,7 @@ def check_kv_layout(layout: KvLayout) -> None:
     check_range("block_size", layout.block_size, 1, MAX_POSITIONS)
     check_range("layer_count", layout.layer_count, 1, MAX_OPS)
     check_range("head_count", layout.head_count, 1, MAX_WIDTH // MAX_HEAD_SIZE)
+    check_range("tail_block_count", layout.tail_block_count, 0, 2**31 - 1)
     check_range("head_size", layout.head_size, 2, MAX_HEAD_SIZE)
 
 

@@ -8,32 +8,38 @@ from typing import TypeVar, TypeVarTuple
 
 from splitserve.protocol.worker import (
     AllocateBuffer,
+    AwaitLayers,
     CopyTensor,
     Data,
+    DefineLayer,
     DeviceCommand,
     Done,
     FreeBuffer,
     GetTensor,
     LoadBlob,
+    LoadProgress,
     ReadBlob,
-    RegisterGraph,
+    Residency,
     SetKvPool,
     SetTensor,
 )
 from splitserve.rpc.connection import Connection
-from splitserve.tensor.device import Device, DeviceError
-from splitserve.worker.checkpoint.checkpointer import Checkpointer
+from splitserve.tensor.device import Device, KvLayout
+from splitserve.tensor.graph import hash_graph
+from splitserve.tensor.validation import check_kv_layout, decode_graph
 from splitserve.worker.core import WorkerCore
+from splitserve.worker.disk.reader import ALIGNMENT
 from splitserve.worker.execution.device_thread import GraphRunner
 from splitserve.worker.interface import CommandError
 from splitserve.worker.kv.blocks import MAX_BLOCK_SIZE
+from splitserve.worker.layers.assignment import LayerDefinition
 from splitserve.worker.peers import PeerLinks
-from splitserve.worker.weights.blob_loader import BlobLoader
-from splitserve.worker.weights.blob_store import BlobStore
-from splitserve.worker.weights.buffers import WeightBuffers
+from splitserve.worker.storage import Storage
+from splitserve.worker.weights.blob_store import check_digest
 
 MAX_READ_BYTES = 4 * 2**20  # A reply is encoded on the event loop.
 MAX_BLOB_BYTES = 64 * 2**20
+MAX_PAGE_COUNT = 2**28  # Bounds the page table.
 MAX_CONCURRENT_LOADS = 4  # Each holds a whole blob in memory.
 COPY_CHUNK_BYTES = 256 * 2**10
 MIN_IDLE_S = 2.0  # Since the last step or KV message, before the link may carry weights.
@@ -50,20 +56,17 @@ class CommandExecutor:
         core: WorkerCore,
         device: Device,
         runner: GraphRunner,
-        weights: WeightBuffers,
-        store: BlobStore,
-        checkpointer: Checkpointer,
+        storage: Storage,
         peers: PeerLinks,
-        loader: BlobLoader,
     ) -> None:
         self._core = core
         self._device = device
         self._runner = runner
-        self._weights = weights
-        self._store = store
-        self._checkpointer = checkpointer
+        self._storage = storage
+        self._weights = storage.buffers
+        self._store = storage.directory.blobs
         self._peers = peers
-        self._loader = loader
+        self._loader = storage.blob_loader
         self._load_slots = asyncio.Semaphore(MAX_CONCURRENT_LOADS)
         self._order_lock = asyncio.Lock()
         # One thread, so that the device call of a cancelled command precedes every later call.
@@ -71,13 +74,16 @@ class CommandExecutor:
 
     async def execute_command(
         self, command: DeviceCommand | ReadBlob, connection: Connection
-    ) -> Data | Done:
+    ) -> Data | Done | LoadProgress:
         """Raises `CommandError` or `DeviceError`, or the error of a request to another node."""
         if isinstance(command, ReadBlob):
             return await self._read_blob(command)
         if isinstance(command, LoadBlob):
             return await self._load_blob(command, connection)
-        device = self._device
+        if isinstance(command, AwaitLayers):
+            if self._storage.layer_loader is None:
+                raise CommandError(self._core.defect or "the worker has no KV pool")
+            return await self._storage.layer_loader.wait_for_progress()
         async with self._order_lock:
             match command:
                 case AllocateBuffer(handle, size):
@@ -92,8 +98,8 @@ class CommandExecutor:
                     await self._copy_tensor(command)
                 case SetKvPool():
                     await self._set_kv_pool(command)
-                case RegisterGraph(encoded_graph):
-                    await self._run_blocking(device.register_graph, encoded_graph)
+                case DefineLayer():
+                    self._define_layer(command)
         return Done()
 
     async def _run_blocking(
@@ -110,7 +116,7 @@ class CommandExecutor:
         _check_range("size", read.size, MAX_READ_BYTES)
         if time.monotonic() < self._core.served_at + MIN_IDLE_S:
             raise CommandError("its link is needed for steps and KV")
-        if not self._device.list_graphs():  # The graph is registered after the last blob.
+        if Residency.STAGING in self._core.layers.residency or not self._core.layers.hosted:
             return Data(await self._loader.wait_for_range(read))
         if (data := await self._loader.read_range(read)) is None:
             raise CommandError(f"it does not have blob {read.digest}")
@@ -164,29 +170,50 @@ class CommandExecutor:
         if cache and (cache.handle, cache.layout) == (handle, layout):
             return
         if layout:
-            _check_range("block_size", layout.block_size, MAX_BLOCK_SIZE)
-            if core.defect:
-                raise CommandError(core.defect)
-        previous = core.detach_pool()
-        if layout:
-            self._checkpointer.detach_pool()
-        else:
-            self._checkpointer.delete_checkpoint()
+            self._check_layout(layout)
+        core.detach_pool()
+        self._storage.detach_pool()
+        if not layout:
+            self._storage.directory.blocks.delete_file()
         await self._runner.wait_until_idle()
-        try:
-            await self._run_blocking(self._device.set_kv_pool, layout)
-        except DeviceError:
-            if previous:
-                core.attach_pool(previous, time.monotonic())
-                self._start_checkpoints(is_new=False)
-            raise
+        await self._run_blocking(self._replace_device_pool, layout)
         if layout:
-            core.attach_empty_pool(handle, layout, time.monotonic())
-            self._start_checkpoints(is_new=True)
+            core.attach_empty_pool(handle, layout)
+        if core.replica:  # Also None if a defect was found during the command.
+            self._storage.attach_pool(core.layers, core.replica.cache)
 
-    def _start_checkpoints(self, *, is_new: bool) -> None:
-        if replica := self._core.replica:  # None if a defect was found during the command.
-            self._checkpointer.attach_pool(replica.cache, is_new=is_new)
+    def _check_layout(self, layout: KvLayout) -> None:
+        if self._core.defect:
+            raise CommandError(self._core.defect)
+        check_kv_layout(layout)
+        _check_range("block_size", layout.block_size, MAX_BLOCK_SIZE)
+        _check_range("page count", layout.layer_count * layout.block_count, MAX_PAGE_COUNT)
+        if layout.layer_bytes > self._device.memory_limit:
+            raise CommandError(
+                f"out of memory: one layer of the KV pool needs {layout.layer_bytes} bytes, but "
+                f"the memory limit is {self._device.memory_limit}"
+            )
+
+    def _replace_device_pool(self, layout: KvLayout | None) -> None:
+        self._device.set_kv_pool(layout, is_allocated=False)
+        self._device.release_recycled_memory()
+
+    def _define_layer(self, command: DefineLayer) -> None:
+        if self._core.replica is None:
+            raise CommandError(self._core.defect or "the worker has no KV pool")
+        _check_range("layer", command.layer, self._core.replica.cache.layout.layer_count - 1)
+        decode_graph(command.encoded_graph)
+        for buffer in command.buffers:
+            for blob in buffer.blobs:
+                check_digest(blob.digest)
+                _check_range("size", blob.size, MAX_BLOB_BYTES)
+            if any(blob.size % ALIGNMENT for blob in buffer.blobs[:-1]):
+                raise CommandError(f"a blob of {buffer.handle!r} is not aligned to {ALIGNMENT}")
+        graph = command.encoded_graph
+        definition = LayerDefinition(hash_graph(graph), graph, command.buffers)
+        if self._core.layers.definitions.get(command.layer, definition) != definition:
+            raise CommandError(f"layer {command.layer} of this KV pool has another definition")
+        self._core.define_layer(command.layer, definition)
 
     def _check_buffer_range(self, handle: str, offset: int, size: int) -> None:
         buffer_size = self._device.list_buffers().get(handle)

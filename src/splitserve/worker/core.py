@@ -3,8 +3,10 @@
 import math
 
 from splitserve.protocol.ids import get_term
+from splitserve.protocol.inventory import MAX_LISTED_BLOCKS, BlockList, ListBlocks
 from splitserve.protocol.peer import PeerMessage, Ping
 from splitserve.protocol.worker import (
+    AssignLayers,
     ChainedStep,
     Configure,
     ControlMessage,
@@ -21,6 +23,7 @@ from splitserve.worker.fencing import Membership, Origin
 from splitserve.worker.interface import Effects, KvStorage, MaskJob, RunResult
 from splitserve.worker.kv.blocks import BlockTable
 from splitserve.worker.kv.cache import KvCache
+from splitserve.worker.layers.assignment import LayerDefinition, LayerSet
 from splitserve.worker.replica import KvReplica
 
 TICK_INTERVAL_S = 0.02
@@ -28,6 +31,7 @@ TICK_INTERVAL_S = 0.02
 # See journal/vm-token-time.md.
 KV_STREAM_DELAY_S = 0.002
 _MAX_EPOCH = 2**32 - 1  # The worker stamps its epoch on every frame, in 32 bits.
+_EMPTY_LAYOUT = KvLayout(0, 0, 0, 0, 0)
 
 
 class WorkerCore:
@@ -36,13 +40,15 @@ class WorkerCore:
     def __init__(self, incarnation: int, storage: KvStorage, effects: Effects) -> None:
         self.membership = Membership(incarnation)
         self.replica: KvReplica | None = None
+        self.layers = LayerSet(_EMPTY_LAYOUT, 0)  # Those of `replica`.
         self.defect: str | None = None
         self.served_at = -math.inf  # When it last finished a step or got a KV message.
+        self._incarnation = incarnation
         self._storage = storage
         self._effects = effects
-        self._steps = StepQueue(effects, self.membership)
+        self._steps = StepQueue(effects, self.membership, lambda: self.layers)
         self._probed_by: set[int] = set()
-        self._empty_table = BlockTable(0, 0, change_count=1)  # Reported while there is no pool.
+        self._empty_table = BlockTable(_EMPTY_LAYOUT, 1)  # Reported while there is no pool.
 
     def handle_hello(self, hello: Hello, *, has_coordinator: bool) -> bool:
         """Accept a coordinator or raise `CommandError` or `StaleTermError`.
@@ -60,26 +66,28 @@ class WorkerCore:
         self.defect = self.defect or defect
         self.detach_pool()
 
-    def detach_pool(self) -> KvReplica | None:
+    def detach_pool(self) -> None:
         """Stop using the KV pool. The device may replace it once every submitted run has ended."""
         replica, self.replica = self.replica, None
+        self.layers = LayerSet(_EMPTY_LAYOUT, 0)
         if replica:
             self._empty_table.change_count = replica.cache.table.change_count + 1
             replica.cache.detach_storage()
-        return replica
 
-    def attach_pool(self, replica: KvReplica, now: float) -> None:
-        if not self.defect:
-            self.replica, replica.cache.is_attached = replica, True
-            replica.update_peers(now)
-
-    def attach_empty_pool(self, handle: str, layout: KvLayout, now: float) -> None:
+    def attach_empty_pool(self, handle: str, layout: KvLayout) -> None:
+        """Start to use a new pool, which has no layers until they are defined and assigned."""
         self.detach_pool()
-        # Steps that were admitted for another shard must not run on this pool.
+        # Steps that were admitted for another group must not run on this pool.
         self.membership.leave_group()
         self._steps.drop_fenced_steps()
-        cache = KvCache(self._storage, handle, layout, self._empty_table.change_count)
-        self.attach_pool(KvReplica(self._effects, self.membership, cache), now)
+        if not self.defect:
+            cache = KvCache(self._storage, handle, layout, self._empty_table.change_count)
+            self.layers = LayerSet(layout, self._storage.memory_limit)
+            self.replica = KvReplica(self._effects, self.membership, cache)
+
+    def define_layer(self, layer: int, definition: LayerDefinition) -> None:
+        self.layers.define_layer(layer, definition)
+        self._effects.load_layers()
 
     def handle_control_message(self, message: ControlMessage, now: float) -> None:
         """Handle a message from the connection with the latest accepted `Hello`."""
@@ -91,7 +99,9 @@ class WorkerCore:
             case Poll():
                 self._answer_poll(message, now)
             case Configure():
-                self._apply_configuration(message, now)
+                self._apply_configuration(message)
+            case AssignLayers():
+                self._apply_assignment(message)
             case Scrub():
                 pass  # The checks need the whole device, so the caller runs them.
             case _ if self.replica:
@@ -113,6 +123,23 @@ class WorkerCore:
                 self.served_at = now
                 self.replica.handle_peer_message(message, sender, origin, now)
         self._steps.submit_steps(self.replica, now)
+
+    def list_blocks(self, request: ListBlocks) -> BlockList:
+        if self.replica is None or self.replica.cache.is_restoring:
+            return BlockList(self._incarnation, "", 0, b"", [])
+        table, next_block = self.replica.cache.table, 0
+        blocks = table.list_changed_blocks(request.since)
+        blocks = blocks[blocks >= min(request.start_block, table.block_count)]
+        if request.since == 0 and len(blocks) > MAX_LISTED_BLOCKS:
+            blocks, next_block = blocks[:MAX_LISTED_BLOCKS], int(blocks[MAX_LISTED_BLOCKS])
+        return BlockList(
+            self._incarnation,
+            self.replica.cache.handle,
+            table.change_count,
+            table.encode_states(blocks),
+            table.list_new_headers(blocks, request.since),
+            next_block,
+        )
 
     def handle_run_result(self, result: RunResult, now: float) -> None:
         """Call `stream_kv` `KV_STREAM_DELAY_S` later."""
@@ -139,7 +166,12 @@ class WorkerCore:
         self._steps.handle_tick(now)
         self._steps.submit_steps(self.replica, now)
 
-    def _apply_configuration(self, configuration: Configure, now: float) -> None:
+    def _apply_assignment(self, assignment: AssignLayers) -> None:
+        if self.replica and self.layers.apply_assignment(assignment):
+            self.replica.cache.set_hosted_layers(frozenset(self.layers.hosted))
+            self._effects.load_layers()
+
+    def _apply_configuration(self, configuration: Configure) -> None:
         is_newer = configuration.version > self.membership.configuration.version
         if not is_newer or not 0 <= configuration.epoch <= _MAX_EPOCH:
             return
@@ -147,7 +179,7 @@ class WorkerCore:
         self.membership.set_configuration(configuration)
         self._steps.drop_fenced_steps()
         if self.replica:
-            self.replica.update_peers(now)
+            self.replica.update_peers()
             is_new_group = all(item.join_epoch > previous.epoch for item in configuration.members)
             if is_new_group or get_term(configuration.version) > get_term(previous.version):
                 self.replica.cache.table.tombstones.record_new_scheduler(configuration.epoch)
@@ -155,15 +187,20 @@ class WorkerCore:
     def _answer_poll(self, poll: Poll, now: float) -> None:
         table = self.replica.cache.table if self.replica else self._empty_table
         is_restoring = self.replica is not None and self.replica.cache.is_restoring
-        changed_blocks = () if is_restoring else table.list_changed_blocks(poll.since)
+        changed_blocks = table.list_changed_blocks(
+            table.change_count if is_restoring else poll.since
+        )
         running_us, running_row_count = self._steps.measure_running_step(now)
+        is_inventory = (poll.is_inventory or poll.since == 0) and not is_restoring
+        pending_steps = self._steps.list_pending_steps()
         report = Report(
             poll_id=poll.poll_id,
             configuration_version=self.membership.configuration.version,
             change_count=0 if is_restoring else table.change_count,
             block_states=table.encode_states(changed_blocks),
-            headers=list(table.headers.values()) if poll.since == 0 and not is_restoring else None,
-            pending_steps=self._steps.list_pending_steps(),
+            headers=table.list_new_headers(changed_blocks, poll.since) if is_inventory else None,
+            pending_steps=[step.step_id for step in pending_steps],
+            pending_stage_indices=[step.stage_index for step in pending_steps],
             running_us=running_us,
             running_row_count=running_row_count,
             finished_steps=self._steps.pop_finished_steps(now),
@@ -171,6 +208,9 @@ class WorkerCore:
             step_count=self._steps.step_count,
             overrun_count=self._steps.overrun_count,
             defect=self.defect,
+            assignment_version=self.layers.assignment.version,
+            served_layers=self.layers.assignment.served if is_inventory else None,
+            residency=bytes(self.layers.residency),
         )
         self._probed_by.clear()
         self._effects.send_to_coordinator(report)

@@ -9,7 +9,7 @@ from splitserve.protocol.worker import AttachScheduler, Configure, Hello, Member
 from splitserve.worker.interface import CommandError
 
 _UNCONFIGURED = Configure(
-    version=0, epoch=0, worker_id=-1, graph="", members=[], replicas=[], successors=[]
+    version=0, epoch=0, worker_id=-1, shard_boundaries=(), members=[], replicas=[], successors=[]
 )
 
 
@@ -25,6 +25,7 @@ class Membership:
         self.configuration = _UNCONFIGURED
         self.peers: dict[int, Member] = {}  # By worker id. Empty while this worker is fenced.
         self.kv_pool = ""  # The handle that the coordinator last asked for.
+        self.attachment = AttachScheduler(0, 0, "")  # The last one accepted.
         self._incarnation = incarnation
         self._hello: Hello | None = None
         self._own_member: Member | None = None
@@ -55,7 +56,11 @@ class Membership:
     def is_scheduler_allowed(self, attachment: AttachScheduler) -> bool:
         """Groups use the same block generations, so a late message must not reach another's KV."""
         term = self._hello.term if self._hello else -1
-        return attachment == AttachScheduler(term, self._incarnation, self.kv_pool)
+        expected = AttachScheduler(term, self._incarnation, self.kv_pool, attachment.epoch)
+        is_same_role = replace(self.attachment, epoch=attachment.epoch) == attachment
+        return attachment == expected and not (
+            is_same_role and attachment.epoch < self.attachment.epoch
+        )
 
     def set_configuration(self, configuration: Configure) -> None:
         self.configuration = configuration
@@ -78,15 +83,20 @@ class Membership:
     def is_step_allowed(self, step: Step, origin: Origin | None) -> bool:
         """Check the epochs and the route of a step. `origin` is None for the coordinator."""
         member = self._own_member
-        if not member or step.epoch < member.join_epoch or step.route.count(member.worker_id) != 1:
+        route, index = step.route, step.stage_index
+        if not (
+            member
+            and step.epoch >= member.join_epoch
+            and 0 <= index < len(route) == len(self.configuration.shard_boundaries) - 1
+            and route[index] == member.worker_id
+        ):
             return False
-        hop = step.route.index(member.worker_id)
         if origin is None:
-            return hop == 0
+            return index == 0
         sender = self.find_sender(origin)
         return (
             sender is not None
             and step.epoch >= sender.join_epoch
-            and hop > 0
-            and step.route[hop - 1] == sender.worker_id
+            and index > 0
+            and route[index - 1] == sender.worker_id
         )

@@ -51,9 +51,18 @@ class MaskJob:
 class KvStorage(Protocol):
     """The part of `Device` that the core calls directly."""
 
-    def read_kv(self, ranges: NDArray[np.int32]) -> bytes: ...
+    @property
+    def memory_limit(self) -> int: ...
 
-    def write_kv(self, ranges: NDArray[np.int32], data: bytes | memoryview) -> None: ...
+    def add_kv_layer(self, layer: int) -> None: ...
+
+    def read_kv(self, ranges: NDArray[np.int32], layers: range) -> bytes: ...
+
+    def write_kv(self, ranges: NDArray[np.int32], data: bytes, layers: range) -> None: ...
+
+    def read_kv_page(self, layer: int, block: int, token_count: int) -> bytes: ...
+
+    def erase_kv_page(self, layer: int, block: int, offset: int) -> None: ...
 
 
 class Effects(Protocol):
@@ -64,8 +73,11 @@ class Effects(Protocol):
     def send_to_peer(self, worker_id: int, message: PeerMessage) -> bool:
         """Return False if the message was dropped because there is no connection."""
 
-    def submit_run(self, graph: str, batch: Batch, layer_count: int) -> None:
-        """Queue a graph run. Each run ends, in order, with `WorkerCore.handle_run_result`."""
+    def submit_run(self, graphs: tuple[str, ...], batch: Batch) -> None:
+        """Queue a run of one graph per layer. Each ends, in order, with `handle_run_result`."""
+
+    def load_layers(self) -> None:
+        """Start to bring the memory into line with `WorkerCore.layers`, and set the residencies."""
 
     def submit_mask_job(self, job: MaskJob) -> None:
         """Start `job`, which ends with `WorkerCore.handle_mask_result`.

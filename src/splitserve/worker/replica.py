@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from splitserve.protocol.peer import KvAck, KvAppend, KvPayload, KvRead, KvReadReply
-from splitserve.protocol.worker import CopyBlocks, DropBlocks, FetchBlocks, Member
+from splitserve.protocol.worker import BlockCommand, CopyBlocks, DropBlocks, FetchBlocks, Member
 from splitserve.rpc.pacing import MAX_REQUEST_BYTES
 from splitserve.worker.fencing import Membership, Origin
 from splitserve.worker.interface import Effects
@@ -21,13 +21,12 @@ class KvReplica:
         self._effects = effects
         self._membership = membership
 
-    def update_peers(self, now: float) -> None:
-        peers, replicas = self._membership.peers, self._membership.configuration.replicas
-        self.streamer.set_replicas(peers[replica] for replica in replicas if replica in peers)
-        if self.fetcher.source not in peers.values():
-            self.fetcher.replace_queue(None, [], now)
+    def update_peers(self) -> None:
+        peers = self._membership.peers
+        self.streamer.set_replicas(self._membership.configuration.replicas, peers)
+        self.fetcher.retain_sources(peers.values())
 
-    def handle_command(self, command: CopyBlocks | DropBlocks | FetchBlocks, now: float) -> None:
+    def handle_command(self, command: BlockCommand, now: float) -> None:
         cache = self.cache
         match command:
             case CopyBlocks(copies=copies):
@@ -38,9 +37,9 @@ class KvReplica:
                     cache.table.add_tombstones(dropped)
                 blocks = [block for block, _ in dropped]
                 cache.schedule_change(lambda: cache.drop_blocks(dropped), blocks)
-            case FetchBlocks():
+            case FetchBlocks() if cache.has_layers(command.layers):
                 source = self._membership.peers.get(command.source)
-                self.fetcher.replace_queue(source, command.blocks, now)
+                self.fetcher.replace_queue(source, range(*command.layers), command.blocks, now)
 
     def handle_peer_message(
         self,
@@ -56,29 +55,32 @@ class KvReplica:
                 self._schedule_write(message.payload, origin)
             case KvAck():
                 self.streamer.handle_ack(sender, message.ack_offset, now)
-            case KvRead() if count_range_tokens(message.ranges, self.cache.layout.block_size) >= 0:
-                token_limit = min(message.token_limit, self.cache.count_tokens(MAX_REQUEST_BYTES))
-                payload, finished_count = self.cache.read_payload(
-                    message.ranges, max(token_limit, 0)
-                )
-                reply = KvReadReply(message.read_id, payload, finished_count, now)
-                self._effects.send_to_peer(sender.worker_id, reply)
+            case KvRead() if self.cache.has_layers(message.layers):
+                self._answer_read(message, sender, now)
             case KvReadReply() if self.cache.is_well_formed(message.payload):
                 self._schedule_write(message.payload, origin)
-                self.fetcher.handle_reply(message, now)
+                self.fetcher.handle_reply(sender, message, now)
 
     def handle_tick(self, now: float) -> None:
         self.streamer.handle_tick(now)
         self.fetcher.handle_tick(now)
         self.cache.erase_dropped_data()
 
+    def _answer_read(self, read: KvRead, sender: Member, now: float) -> None:
+        if count_range_tokens(read.ranges, self.cache.layout.block_size) < 0:
+            return
+        layers = range(*read.layers)
+        token_limit = min(read.token_limit, self.cache.count_tokens(layers, MAX_REQUEST_BYTES))
+        payload, finished_count = self.cache.read_payload(layers, read.ranges, max(token_limit, 0))
+        reply = KvReadReply(read.read_id, payload, finished_count, now)
+        self._effects.send_to_peer(sender.worker_id, reply)
+
     def _schedule_write(self, payload: KvPayload, origin: Origin) -> None:
         def write_payload() -> None:
             if self._membership.find_sender(origin):  # It may be fenced while the write waits.
                 self.cache.write_payload(self._remove_dropped_headers(payload, origin.epoch))
 
-        reset_blocks = [header.block for header in payload.headers]
-        self.cache.schedule_change(write_payload, reset_blocks, payload.ranges)
+        self.cache.schedule_write(write_payload, payload)
 
     def _remove_dropped_headers(self, payload: KvPayload, frame_epoch: int) -> KvPayload:
         if not payload.headers:

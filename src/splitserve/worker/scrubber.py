@@ -1,15 +1,14 @@
 """Background checks of a worker's memory and arithmetic. See journal/integrity-checks.md."""
 
 import asyncio
-import contextlib
 import logging
 import time
 from collections.abc import Callable, Iterable, Iterator
 
 from splitserve.tensor.device import Device, DeviceError
 from splitserve.worker.core import WorkerCore
-from splitserve.worker.interface import DefectError
-from splitserve.worker.kv.cache import BlockUnavailableError, KvCache
+from splitserve.worker.interface import CHUNK_BYTES, DefectError
+from splitserve.worker.kv.cache import KvCache
 from splitserve.worker.weights.buffers import WeightBuffers
 
 logger = logging.getLogger(__name__)
@@ -47,7 +46,7 @@ class Scrubber:
             tasks.create_task(self._repeat_self_test())
 
     def handle_tick(self) -> None:
-        if self._core.replica and self._core.replica.cache.table.seals.pending_blocks:
+        if self._core.replica and self._core.replica.cache.table.unsealed_blocks:
             self._seal_request.set()
 
     def request_scrub(self) -> None:
@@ -55,11 +54,12 @@ class Scrubber:
         self._self_test_request.set()
 
     async def _seal_blocks(self) -> None:
-        """Take the checksum of each block that has filled. Pacing would leave it unprotected."""
+        """Take the checksum of each page that has filled. Pacing would leave it unprotected."""
         while await _take_request(self._seal_request, timeout_s=None):
             if replica := self._core.replica:
-                for _ in verify_blocks(replica.cache, replica.cache.table.seals.pending_blocks):
-                    await asyncio.sleep(0)
+                while blocks := replica.cache.table.unsealed_blocks:
+                    for _ in verify_blocks(replica.cache, [blocks.pop()], skips_sealed=True):
+                        await asyncio.sleep(0)
 
     async def _repeat_passes(self) -> None:
         while not self._core.defect:
@@ -81,7 +81,7 @@ class Scrubber:
     def _verify_memory(self) -> Iterator[object]:
         yield from self._weights.verify_blobs()
         if replica := self._core.replica:
-            yield from verify_blocks(replica.cache, replica.cache.table.seals.sealed_blocks)
+            yield from verify_blocks(replica.cache, replica.cache.table.headers)
 
     async def _repeat_self_test(self) -> None:
         while not self._core.defect:
@@ -98,13 +98,20 @@ class Scrubber:
                 )
 
 
-def verify_blocks(cache: KvCache, blocks: Iterable[int]) -> Iterator[object]:
-    """Apply `KvCache.verify_block` to those of `blocks` that are still full."""
+def verify_blocks(
+    cache: KvCache, blocks: Iterable[int], *, skips_sealed: bool = False
+) -> Iterator[None]:
+    """Apply `KvCache.read_page` to the full pages of `blocks`, yielding after each chunk."""
+    pages, chunk_page_count = cache.table.pages, max(CHUNK_BYTES // cache.layout.page_bytes, 1)
     for block in list(blocks):
-        if header := cache.table.headers.get(block):
-            with contextlib.suppress(BlockUnavailableError):
-                yield from cache.verify_block(header)
-        yield None
+        is_selected = pages.valid_lengths[:, block] == cache.layout.block_size
+        if skips_sealed:
+            is_selected &= pages.sealed_checksums[:, block] == 0
+        for index, layer in enumerate(is_selected.nonzero()[0].tolist(), 1):
+            cache.read_page(layer, block)
+            if index % chunk_page_count == 0:
+                yield
+        yield
 
 
 async def _take_request(request: asyncio.Event, timeout_s: float | None) -> bool:

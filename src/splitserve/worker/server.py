@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 
 from splitserve.protocol.ids import StaleTermError
+from splitserve.protocol.inventory import ListBlocks
 from splitserve.protocol.message import Message
 from splitserve.protocol.peer import PeerMessage, ToWorker
 from splitserve.protocol.worker import (
@@ -34,27 +35,23 @@ from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.frame import Envelope
 from splitserve.rpc.tls import Credentials
 from splitserve.tensor.device import Batch, Device, DeviceError
-from splitserve.worker.checkpoint.checkpointer import Checkpointer
 from splitserve.worker.commands import CommandExecutor
 from splitserve.worker.core import KV_STREAM_DELAY_S, TICK_INTERVAL_S, WorkerCore
 from splitserve.worker.execution.device_thread import DeviceThread, RunnerFactory
 from splitserve.worker.execution.mask_threads import MaskThreads
 from splitserve.worker.fencing import Origin
 from splitserve.worker.interface import CommandError, MaskJob, RunResult
-from splitserve.worker.lease import ClusterLease
 from splitserve.worker.peers import PeerLinks
 from splitserve.worker.scrubber import Scrubber
-from splitserve.worker.weights.blob_loader import BlobLoader
-from splitserve.worker.weights.blob_store import BlobStore
-from splitserve.worker.weights.buffers import WeightBuffers
+from splitserve.worker.storage import Storage, WorkerDirectory
 
 logger = logging.getLogger(__name__)
 
 MAX_OPEN_REQUESTS = 1024  # Per connection.
 GIL_SWITCH_INTERVAL_S = 0.0005  # With Python's 5 ms, a busy command thread would delay polls.
 
-# Every command and control message needs a connection on which one of these was accepted.
-_ATTACHMENT_TYPES = (Hello, AttachScheduler)
+# Every command and control message needs a connection on which one of the first two was accepted.
+_COORDINATOR_REQUESTS = (Hello, AttachScheduler, ListBlocks)
 
 
 class WorkerServer:
@@ -63,15 +60,18 @@ class WorkerServer:
     def __init__(
         self,
         device: Device,
-        store: BlobStore,
-        checkpointer: Checkpointer,
-        lease: ClusterLease,
+        directory: WorkerDirectory,
         credentials: Credentials | None,
         create_runner: RunnerFactory = DeviceThread,
+        *,
+        failure_domain: str = "",
+        speed: float = 1.0,
     ) -> None:
+        self._failure_domain = failure_domain
+        self._speed = speed
         self._device = device
-        self._checkpointer = checkpointer
-        self._lease = lease
+        self._directory = directory
+        self._lease = directory.lease
         self._endpoint = Endpoint(ToWorker, credentials)
         # Members accept frames by incarnation, so workers outside the group must not learn it.
         self._anonymous_endpoint = Endpoint(ToWorker, credentials, incarnation=0)
@@ -81,23 +81,14 @@ class WorkerServer:
         self._masks = MaskThreads(
             device, self._core.handle_mask_result, self._core.handle_mask_timeout
         )
-        self._loader = BlobLoader(store, self._anonymous_endpoint)
-        weights = WeightBuffers(device)
-        self._scrubber = Scrubber(self._core, device, weights, self._handle_defect)
-        self._executor = CommandExecutor(
-            self._core,
-            device,
-            self._runner,
-            weights,
-            store,
-            checkpointer,
-            self._peers,
-            self._loader,
+        self._storage = storage = Storage(
+            device, self._runner, directory, self._anonymous_endpoint, lambda: self._control
         )
+        self._scrubber = Scrubber(self._core, device, storage.buffers, self._handle_defect)
+        self._executor = CommandExecutor(self._core, device, self._runner, storage, self._peers)
         self._control: Connection | None = None
         self._cluster_id = ""  # Of `_control`.
         self._scheduler: Connection | None = None
-        self._attachment = AttachScheduler(0, 0, "")  # Of `_scheduler`.
         self._requests: dict[Connection, set[asyncio.Task[None]]] = {}
 
     async def listen(self, host: str, port: int) -> asyncio.Server:
@@ -109,14 +100,17 @@ class WorkerServer:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._runner.run_jobs())
                 tasks.create_task(self._scrubber.run_checks())
-                tasks.create_task(self._loader.repair_cache(self._device))
+                tasks.create_task(self._storage.blob_loader.repair_cache(self._device))
                 while True:
                     await asyncio.sleep(TICK_INTERVAL_S)
                     self._core.handle_tick(time.monotonic())
                     self._scrubber.handle_tick()
+                    if loader := self._storage.layer_loader:
+                        loader.handle_tick()
         finally:
             listener.close()
-            self._checkpointer.close()
+            self._storage.detach_pool()
+            self._directory.blocks.close()
             self._peers.close()
             for connection in self._requests:
                 connection.close()
@@ -125,15 +119,20 @@ class WorkerServer:
 
     def send_to_coordinator(self, message: WorkerEvent) -> None:
         if isinstance(message, Report):  # The core does no I/O, so it knows nothing of the disk.
-            message.disk_problem = self._checkpointer.problem or self._loader.problem
+            message.disk_problem = self._storage.problem
+            message.disk = self._directory.monitor.get_status()
         if connection := self._scheduler or self._control:
             connection.send_message(message)
 
     def send_to_peer(self, worker_id: int, message: PeerMessage) -> bool:
         return self._peers.send_message(worker_id, message)
 
-    def submit_run(self, graph: str, batch: Batch, layer_count: int) -> None:
-        self._runner.submit_run(graph, batch, layer_count)
+    def submit_run(self, graphs: tuple[str, ...], batch: Batch) -> None:
+        self._runner.submit_run(graphs, batch)
+
+    def load_layers(self) -> None:
+        if loader := self._storage.layer_loader:
+            loader.handle_change()
 
     def submit_mask_job(self, job: MaskJob) -> None:
         self._masks.submit_job(job)
@@ -148,11 +147,13 @@ class WorkerServer:
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
         message = envelope.message
         is_coordinator = "coordinator" in connection.peer_roles
-        if not is_coordinator and isinstance(message, _ATTACHMENT_TYPES):
+        if not is_coordinator and isinstance(message, _COORDINATOR_REQUESTS):
             reason = f"{type(message).__name__} requires a coordinator's certificate"
             connection.send_error(envelope.request_id, reason)
         elif isinstance(message, CheckLiveness):
             connection.send_reply(envelope.request_id, Done())
+        elif isinstance(message, ListBlocks):
+            connection.send_reply(envelope.request_id, self._core.list_blocks(message))
         elif isinstance(message, AttachScheduler):
             self._attach_scheduler(connection, envelope)
         elif envelope.request_id:
@@ -182,12 +183,12 @@ class WorkerServer:
 
     def _may_control(self, connection: Connection) -> bool:
         if connection is self._scheduler:
-            return self._core.membership.is_scheduler_allowed(self._attachment)
+            return self._core.membership.is_scheduler_allowed(self._core.membership.attachment)
         return connection is self._control
 
     def _attach_scheduler(self, connection: Connection, envelope: Envelope) -> None:
         if self._core.membership.is_scheduler_allowed(envelope.message):
-            self._scheduler, self._attachment = connection, envelope.message
+            self._scheduler, self._core.membership.attachment = connection, envelope.message
             connection.send_reply(envelope.request_id, Done())
         else:
             reason = "the worker has restarted, or has another term or KV pool"
@@ -203,13 +204,15 @@ class WorkerServer:
     def _handle_defect(self, defect: str) -> None:
         logger.error("this worker serves nothing until it restarts, because %s", defect)
         self._core.set_defect(defect)
-        self._checkpointer.delete_checkpoint()  # It may hold KV that was computed wrongly.
+        self._storage.detach_pool()
+        self._directory.blocks.delete_file()  # It may hold KV that was computed wrongly.
 
     def _apply_membership(self) -> None:
         membership = self._core.membership
         configuration = membership.configuration
         self._endpoint.epoch = configuration.epoch
-        self._peers.set_members(membership.peers, configuration.replicas + configuration.successors)
+        replica_ids = [target.worker_id for target in configuration.replicas]
+        self._peers.set_members(membership.peers, replica_ids + configuration.successors)
 
     # Requests
 
@@ -284,7 +287,7 @@ class WorkerServer:
     async def _answer_hello(self, connection: Connection, has_left_cluster: bool) -> WorkerInfo:
         if has_left_cluster:
             await self._executor.execute_command(SetKvPool("", None), connection)
-        device, replica = self._device, self._core.replica
+        device, replica, loader = self._device, self._core.replica, self._storage.layer_loader
         return WorkerInfo(
             incarnation=self._endpoint.incarnation,
             memory_limit=device.memory_limit,
@@ -292,8 +295,11 @@ class WorkerServer:
             self_test_digest=self._scrubber.self_test_digest,
             buffers=device.list_buffers(),
             kv_pool=replica.cache.handle if replica else None,
-            graphs=device.list_graphs(),
+            defined_layer_count=len(self._core.layers.definitions),
+            is_loaded=bool(loader and loader.is_loaded),
             defect=self._core.defect,
+            failure_domain=self._failure_domain,
+            speed=self._speed,
         )
 
     def _cancel_requests(self, connection: Connection) -> None:

@@ -1,18 +1,17 @@
 """Describes shards and serves their blobs, holding only the blobs that are being transferred."""
 
 import asyncio
-from collections import Counter
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 
 from splitserve.model.loader import Model
-from splitserve.model.shard import Blob, Shard
+from splitserve.model.shard import Blob, Shard, WeightBuffer
 from splitserve.placement.planner import Placement, ShardSize
+from splitserve.protocol.worker import BlobSpec, BufferSpec, DefineLayer
 from splitserve.tensor.device import BLOCK_SIZE
 
 # The C allocator keeps about one freed blob per thread that has read one.
 READER_THREAD_COUNT = 4
+READ_EXPIRY_S = 10.0  # For the data of a blob whose transfer was abandoned, or is very slow.
 
 
 class ModelStore:
@@ -20,8 +19,9 @@ class ModelStore:
         self.model = model
         self.sent_bytes = 0
         self._readers = ThreadPoolExecutor(READER_THREAD_COUNT)
-        self._offers: dict[str, Blob] = {}
-        self._offer_counts: Counter[str] = Counter()
+        self._blobs: dict[str, Blob] = {}  # By digest, once that is known.
+        self._layers: dict[int, Shard] = {}
+        self._definitions: dict[int, DefineLayer] = {}
         self._reads: dict[str, asyncio.Future[bytes]] = {}
         self._pending_digests: dict[Blob, asyncio.Task[str]] = {}
 
@@ -41,29 +41,44 @@ class ModelStore:
             task = asyncio.create_task(asyncio.to_thread(blob.get_digest))
             task.add_done_callback(lambda _: self._pending_digests.pop(blob))
             self._pending_digests[blob] = task
-        return await asyncio.shield(self._pending_digests[blob])
+        digest = await asyncio.shield(self._pending_digests[blob])
+        self._blobs[digest] = blob
+        return digest
 
-    @contextmanager
-    def offer_blob(self, digest: str, blob: Blob) -> Iterator[None]:
-        """Let workers read `blob`. It is not read from the model unless one does."""
-        self._offers[digest] = blob
-        self._offer_counts[digest] += 1
-        try:
-            yield
-        finally:
-            self._offer_counts[digest] -= 1
-            if not self._offer_counts[digest]:
-                del self._offers[digest], self._offer_counts[digest]
-                self._reads.pop(digest, None)
+    async def define_layer(self, layer: int) -> DefineLayer:
+        if layer not in self._layers:
+            layers = range(layer, layer + 1)
+            self._layers[layer] = self.model.build_shard(layers, 1, first_kv_layer=layer)
+        if layer not in self._definitions:
+            shard = self._layers[layer]
+            buffers = await asyncio.gather(*map(self._describe_buffer, shard.buffers))
+            self._definitions[layer] = DefineLayer(layer, shard.encoded_graph, tuple(buffers))
+        return self._definitions[layer]
 
     async def read_blob(self, digest: str, offset: int, size: int) -> bytes:
-        if digest not in self._offers:
-            raise FileNotFoundError(f"blob {digest} is not being loaded")
+        blob = self._blobs.get(digest) or await self._find_blob(digest)
         if digest not in self._reads:
             loop = asyncio.get_running_loop()
-            self._reads[digest] = loop.run_in_executor(
-                self._readers, self._offers[digest].read_data
-            )
-        data = (await asyncio.shield(self._reads[digest]))[offset : offset + size]
+            self._reads[digest] = loop.run_in_executor(self._readers, blob.read_data)
+            loop.call_later(READ_EXPIRY_S, self._reads.pop, digest, None)
+        read, is_finished = self._reads[digest], True
+        try:
+            data = (await asyncio.shield(read))[offset : offset + size]
+            is_finished = offset + size >= blob.size
+        finally:
+            if is_finished:
+                self._reads.pop(digest, None)
         self.sent_bytes += len(data)
         return data
+
+    async def _describe_buffer(self, buffer: WeightBuffer) -> BufferSpec:
+        blobs = [BlobSpec(await self.get_digest(blob), blob.size) for blob in buffer.blobs]
+        return BufferSpec(buffer.handle, tuple(blobs))
+
+    async def _find_blob(self, digest: str) -> Blob:
+        """Look up a digest that the worker has from an earlier coordinator."""
+        for layer in range(self.model.config.layer_count):
+            await self.define_layer(layer)
+            if blob := self._blobs.get(digest):
+                return blob
+        raise FileNotFoundError(f"the model has no blob {digest}")

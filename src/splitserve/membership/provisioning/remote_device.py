@@ -1,4 +1,4 @@
-"""Device commands on one connection to a worker: the handshake, and the loading of shards."""
+"""Device commands on one connection to a worker: the handshake, and the loading of layers."""
 
 import asyncio
 from collections.abc import Callable, Iterable, Sequence
@@ -8,17 +8,18 @@ from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.model.shard import Blob, Shard
 from splitserve.protocol.ids import StaleTermError
 from splitserve.protocol.worker import (
-    AllocateBuffer,
+    AssignLayers,
+    AwaitLayers,
     FreeBuffer,
     Hello,
     LoadBlob,
-    RegisterGraph,
+    LoadProgress,
     SetKvPool,
     TermRefused,
     WorkerInfo,
 )
 from splitserve.rpc.connection import Connection
-from splitserve.tensor.graph import hash_graph
+from splitserve.tensor.device import KvLayout
 from splitserve.tensor.self_test import EXPECTED_DIGEST
 
 CONCURRENT_LOAD_COUNT = 2  # One blob is read and verified while the other is on the link.
@@ -55,61 +56,70 @@ class RemoteDevice:
             )
         return info
 
-    async def allocate_shard(self, shard: Shard, pool_handle: str) -> None:
-        """Keep what the worker already holds of `shard`, and free everything else."""
+    async def allocate_pool(self, info: WorkerInfo, handle: str, layout: KvLayout) -> WorkerInfo:
+        """Keep the pool if `info` names it, or else free everything. Return the new state."""
+        if info.kv_pool == handle:
+            return info
+        await self._connection.send_request(SetKvPool(handle, layout))
         info = await self.get_info()
-        await self._free_buffers(set(info.buffers) - {buffer.handle for buffer in shard.buffers})
-        await self._connection.send_request(SetKvPool(pool_handle, shard.kv_layout))
+        await self._free_buffers(info.buffers)
+        return info
 
-    async def load_shard(
-        self, shard: Shard, peers: tuple[str, ...], report_missing_bytes: Callable[[int], None]
+    def assign_layers(self, assignment: AssignLayers) -> None:
+        self._connection.send_message(assignment)
+
+    async def load_layers(
+        self,
+        info: WorkerInfo,
+        assignment: AssignLayers,
+        report_missing_bytes: Callable[[int], None],
     ) -> None:
-        # The graph is registered last and goes with any of its buffers, so it proves the weights.
-        if hash_graph(shard.encoded_graph) in (await self.get_info()).graphs:
-            return
-        for buffer in shard.buffers:
-            await self._connection.send_request(AllocateBuffer(buffer.handle, buffer.size))
-        blobs = [(blob, buffer.handle) for buffer in shard.buffers for blob in buffer.blobs]
-        await self._load_blobs(blobs, peers, report_missing_bytes)
-        await self._connection.send_request(RegisterGraph(shard.encoded_graph))
+        """Define every layer of the model, and wait until the served ones are in memory."""
+        all_layers = range(self._store.model.config.layer_count)
+        async with asyncio.TaskGroup() as tasks:
+            if info.defined_layer_count < len(all_layers):
+                layers = dict.fromkeys([*assignment.served, *assignment.backups, *all_layers])
+                tasks.create_task(self._define_layers(layers))
+            if not info.is_loaded:
+                tasks.create_task(self._await_layers(report_missing_bytes))
 
     async def stage_shards(
         self, shards: Sequence[Shard], sources: Sequence[tuple[str, ...]]
     ) -> None:
         for shard, peers in zip(shards, sources, strict=True):
-            blobs = [(blob, None) for buffer in shard.buffers for blob in buffer.blobs]
+            blobs = [blob for buffer in shard.buffers for blob in buffer.blobs]
             await self._load_blobs(blobs, peers)
 
     async def free_memory(self) -> None:
-        info = await self.get_info()
         await self._connection.send_request(SetKvPool("", None))
-        await self._free_buffers(info.buffers)
+        await self._free_buffers((await self.get_info()).buffers)
 
     async def _free_buffers(self, handles: Iterable[str]) -> None:
         for handle in handles:
             await self._connection.send_request(FreeBuffer(handle))
 
-    async def _load_blobs(
-        self,
-        blobs: Sequence[tuple[Blob, str | None]],
-        peers: tuple[str, ...],
-        report_missing_bytes: Callable[[int], None] = lambda _: None,
-    ) -> None:
-        missing_bytes = sum(blob.size for blob, _ in blobs)
-        report_missing_bytes(missing_bytes)
+    async def _define_layers(self, layers: Iterable[int]) -> None:
+        for layer in layers:
+            await self._connection.send_request(await self._store.define_layer(layer))
+
+    async def _await_layers(self, report_missing_bytes: Callable[[int], None]) -> None:
+        while True:
+            progress = await self._connection.send_request(AwaitLayers())
+            if not isinstance(progress, LoadProgress):
+                raise UserError(f"it answered AwaitLayers with {type(progress).__name__}")
+            report_missing_bytes(progress.missing_bytes)
+            if progress.is_complete:
+                return
+
+    async def _load_blobs(self, blobs: Sequence[Blob], peers: tuple[str, ...]) -> None:
         remaining = iter(blobs)
         order_lock = asyncio.Lock()  # A worker waits for its peer, so both need the same order.
 
         async def load_remaining() -> None:
-            nonlocal missing_bytes
-            for blob, handle in remaining:
+            for blob in remaining:
                 async with order_lock:
                     digest = await self._store.get_digest(blob)
-                with self._store.offer_blob(digest, blob):
-                    request = LoadBlob(digest, blob.size, handle, blob.offset, peers)
-                    await self._connection.send_request(request)
-                missing_bytes -= blob.size
-                report_missing_bytes(missing_bytes)
+                await self._connection.send_request(LoadBlob(digest, blob.size, None, peers=peers))
 
         async with asyncio.TaskGroup() as tasks:
             for _ in range(CONCURRENT_LOAD_COUNT):

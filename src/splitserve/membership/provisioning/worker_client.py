@@ -1,20 +1,24 @@
 """Keeps the connections that provision workers, and turns what happens on them into events."""
 
 import asyncio
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from dataclasses import dataclass
+from functools import cached_property
+from itertools import accumulate, pairwise
 from typing import Any, assert_never
+
+from msgspec.structs import astuple, replace
 
 from splitserve.errors import UserError, get_first_error
 from splitserve.membership import effects, events
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.membership.provisioning.remote_device import DefectiveWorkerError, RemoteDevice
 from splitserve.model.shard import Shard
-from splitserve.placement.topology import Slot
-from splitserve.protocol.worker import Data, Hello, ReadBlob
+from splitserve.protocol.worker import AssignLayers, Data, Hello, ReadBlob, WorkerInfo
 from splitserve.rpc.connection import Connection, RemoteError
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.frame import Envelope
+from splitserve.tensor.device import KvLayout
 from splitserve.tensor.graph import hash_graph
 from splitserve.tensor.self_test import EXPECTED_DIGEST
 
@@ -32,6 +36,20 @@ class ClientContext:
     shards: list[Shard]
     tasks: asyncio.TaskGroup
     dispatch_event: Callable[[events.WorkerEvent], None]
+
+    def create_pool_handle(self, group: int, layout: KvLayout) -> str:
+        """The handle covers all that determines KV, so a worker restores no foreign blocks."""
+        parts = self.hello.cluster_id, group, self._graph_digest, EXPECTED_DIGEST[:16]
+        return ".".join(map(str, (*parts, *astuple(layout))))
+
+    @cached_property
+    def layer_ranges(self) -> list[range]:
+        layer_counts = (shard.kv_layout.layer_count for shard in self.shards)
+        return [range(*bounds) for bounds in pairwise(accumulate(layer_counts, initial=0))]
+
+    @cached_property
+    def _graph_digest(self) -> str:
+        return hash_graph(b"".join(shard.encoded_graph for shard in self.shards))
 
 
 class WorkerClients:
@@ -55,8 +73,8 @@ class WorkerClients:
                     client.release_worker()
                 else:
                     client.close()
-            case effects.ProvisionWorker(worker_id, slot, sources):
-                self._clients[worker_id].provision_worker(slot, sources)
+            case effects.ProvisionWorker(worker_id):
+                self._clients[worker_id].provision_worker(effect)
             case effects.FreeWorkerMemory(worker_id):
                 self._clients[worker_id].free_memory()
             case _:
@@ -71,30 +89,58 @@ class WorkerClient:
         self._context = context
         self._connection: Connection | None = None
         self._task: asyncio.Task[None] | None = None
+        self._unused_info: WorkerInfo | None = None  # From `Hello`, until the next command.
         self._is_closed = False
         self._is_refused = False
         self._connector = context.tasks.create_task(
             context.endpoint.maintain_connection(address, self, self._report_failure)
         )
 
-    def provision_worker(self, slot: Slot | None, sources: list[tuple[str, ...]]) -> None:
-        context = self._context
+    def provision_worker(self, effect: effects.ProvisionWorker) -> None:
+        def list_layers(shards: Iterable[int]) -> list[int]:
+            return [layer for shard in shards for layer in layer_ranges[shard]]
 
-        async def provision_device(device: RemoteDevice) -> None:
-            if slot is None:
-                await device.free_memory()
-                await device.stage_shards(context.shards, sources)
-                return
-            shard = context.shards[slot.shard]
-            graph = hash_graph(shard.encoded_graph)
-            # The handle covers all that determines KV, so no foreign checkpoint is restored.
-            handle = f"{context.hello.cluster_id}.{slot.group}.{graph}.{EXPECTED_DIGEST[:16]}"
-            await device.allocate_shard(shard, handle)
-            self._dispatch_event(events.KvPoolReady(self._worker_id, handle, graph))
-            await device.load_shard(shard, sources[slot.shard], self._report_progress)
+        if effect.slot is None or (hosted := effect.assignment) is None:
+            self._provision_spare(effect.sources)
+            return
+        layer_ranges = self._context.layer_ranges
+        layout = replace(
+            self._context.shards[0].kv_layout,
+            block_count=effect.block_count,
+            layer_count=layer_ranges[-1].stop,
+            tail_block_count=effect.tail_block_count,
+        )
+        assignment = AssignLayers(
+            version=0,  # So it never replaces one from the scheduler.
+            served=list_layers(hosted.served),
+            backups=list_layers(hosted.backups + hosted.retiring),
+            blob_sources={
+                i: effect.sources[shard] for shard in hosted.shards for i in layer_ranges[shard]
+            },
+        )
+        self._provision_member(effect.slot.group, layout, assignment)
+
+    def _provision_member(self, group: int, layout: KvLayout, assignment: AssignLayers) -> None:
+        """A worker that already has its pool and its layers costs no round trip."""
+        handle, known_info = self._context.create_pool_handle(group, layout), self._unused_info
+
+        async def load_layers(device: RemoteDevice) -> None:
+            info = await device.allocate_pool(known_info or await device.get_info(), handle, layout)
+            device.assign_layers(assignment)
+            self._dispatch_event(events.KvPoolReady(self._worker_id, handle))
+            if known_info is None:  # The assignment may differ from an earlier one of this term.
+                info = await device.get_info()
+            await device.load_layers(info, assignment, self._report_progress)
             self._dispatch_event(events.WeightsReady(self._worker_id))
 
-        self._start_task(provision_device)
+        self._start_task(load_layers)
+
+    def _provision_spare(self, sources: list[tuple[str, ...]]) -> None:
+        async def stage_shards(device: RemoteDevice) -> None:
+            await device.free_memory()
+            await device.stage_shards(self._context.shards, sources)
+
+        self._start_task(stage_shards)
 
     def free_memory(self) -> None:
         self._start_task(RemoteDevice.free_memory)
@@ -115,9 +161,15 @@ class WorkerClient:
 
     def handle_open(self, connection: Connection) -> None:
         async def send_hello(device: RemoteDevice) -> None:
-            info = await device.get_info()
+            info = self._unused_info = await device.get_info()
             self._dispatch_event(
-                events.WorkerConnected(self._worker_id, info.incarnation, info.memory_limit)
+                events.WorkerConnected(
+                    self._worker_id,
+                    info.incarnation,
+                    info.memory_limit,
+                    info.failure_domain,
+                    info.speed,
+                )
             )
 
         self._connection = connection
@@ -166,6 +218,7 @@ class WorkerClient:
             self._task = self._context.tasks.create_task(run_or_refuse(self._connection))
 
     def _cancel_task(self) -> None:
+        self._unused_info = None
         if self._task:
             self._task.cancel()
 

@@ -135,7 +135,8 @@ class KvRepair:
             indices = indices[is_offered[indices]][:MAX_FETCH_BLOCKS]
             generations = self._inventory.generations[indices]
             blocks = list(zip(indices.tolist(), generations.tolist(), strict=True))
-            yield FetchBlocks(source, blocks)
+            layers = self._layer_ranges[shards[0]][0], self._layer_ranges[shards[-1]][1]
+            yield FetchBlocks(source, blocks, layers)
 
     def _update_targets(self) -> None:
         exempt_blocks = [block.header.block for block in self._blocks.list_idle_excess_blocks()]

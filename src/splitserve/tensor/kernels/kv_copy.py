@@ -15,6 +15,7 @@ from splitserve.tensor.kernels.pointers import (
     allocate_stack,
     load_record,
     view_int32,
+    view_int64,
     view_uint16,
 )
 from splitserve.tensor.kernels.tiles import emit_pointer
@@ -84,17 +85,20 @@ def copy_kv(shape: int, ranges: int, size: int, data: int, is_write: int) -> int
     """Entry point: copy ranges that `count_tokens` has accepted."""
     pool = load_record(PoolShape, shape, 0)
     length = 2 * pool.head_size
-    head_bytes, token_bytes = 2 * length * pool.page_slots, 2 * length * pool.head_count
+    head_bytes, head_count = 2 * length * pool.page_slots, pool.layer_count * pool.head_count
+    token_bytes = 2 * length * head_count
     for index in range(size // _RANGE_BYTES):
         record = view_int32(ranges + index * _RANGE_BYTES)
-        slot = record[0] * pool.block_size + record[1]
-        end_slot = slot + record[2]
+        page = record[0] * pool.head_count * head_bytes
+        slot, end_slot = record[1], record[1] + record[2]
         while slot < end_slot:
-            offset, lane = slot % pool.page_slots, slot % LANES
-            group = pool.address + (slot - offset) * token_bytes + 2 * length * (offset - lane)
+            lane = slot % LANES
+            offset = page + 2 * length * (slot - lane) + 2 * lane
             is_whole = lane == 0 and slot + LANES <= end_slot and length % _SQUARE_SIZE == 0
-            for head in range(pool.head_count):
-                pooled, packed = group + head * head_bytes + 2 * lane, data + 2 * length * head
+            for head in range(head_count):
+                layer_address = view_int64(pool.layer_addresses)[head // pool.head_count]
+                pooled = layer_address + offset + head % pool.head_count * head_bytes
+                packed = data + 2 * length * head
                 if is_whole:
                     _copy_group(pooled, packed, token_bytes, length, is_write)
                     continue

@@ -19,7 +19,7 @@ _Callback = Callable[[], None]  # A job on the thread returns one, for the event
 class GraphDevice(Protocol):
     """The part of `Device` that the thread calls."""
 
-    def run_graph(self, graph: str, batch: Batch, /) -> bytes: ...
+    def run_graphs(self, graphs: tuple[str, ...], batch: Batch, /) -> bytes: ...
 
 
 class GraphRunner(Protocol):
@@ -28,7 +28,7 @@ class GraphRunner(Protocol):
     async def run_jobs(self) -> None:
         """Run until cancelled. An unexpected error of the device is raised here."""
 
-    def submit_run(self, graph: str, batch: Batch, layer_count: int) -> None: ...
+    def submit_run(self, graphs: tuple[str, ...], batch: Batch) -> None: ...
 
     async def wait_until_idle(self) -> None:
         """Return once the result of every run submitted so far has been handled."""
@@ -56,8 +56,8 @@ class DeviceThread(GraphRunner):
         finally:
             self._jobs.put(None)
 
-    def submit_run(self, graph: str, batch: Batch, layer_count: int) -> None:
-        self._jobs.put(partial(self._run_graph, graph, batch, time.monotonic()))
+    def submit_run(self, graphs: tuple[str, ...], batch: Batch) -> None:
+        self._jobs.put(partial(self._run_graphs, graphs, batch, time.monotonic()))
 
     async def wait_until_idle(self) -> None:
         idle = asyncio.Event()
@@ -73,11 +73,11 @@ class DeviceThread(GraphRunner):
             with contextlib.suppress(RuntimeError):  # The event loop closes first at shutdown.
                 self._loop.call_soon_threadsafe(callback)
 
-    def _run_graph(self, graph: str, batch: Batch, submitted_at: float) -> _Callback:
+    def _run_graphs(self, graphs: tuple[str, ...], batch: Batch, submitted_at: float) -> _Callback:
         started_at = max(submitted_at, self._idle_at)
         outputs: bytes | DeviceError
         try:
-            outputs = self._device.run_graph(graph, batch)
+            outputs = self._device.run_graphs(graphs, batch)
         except DeviceError as error:
             outputs = error
         self._idle_at = time.monotonic()

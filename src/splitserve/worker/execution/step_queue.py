@@ -1,6 +1,7 @@
 """Takes each step from its arrival, through the device, to the next hop of its route."""
 
 from collections import deque
+from collections.abc import Callable
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -21,22 +22,33 @@ from splitserve.worker.execution.sampling_records import SamplingRecords, Unknow
 from splitserve.worker.fencing import Membership, Origin
 from splitserve.worker.interface import Effects, RunResult
 from splitserve.worker.kv.step_plan import StepPlan, StepRejectedError, plan_step
+from splitserve.worker.layers.assignment import LayerSet
 from splitserve.worker.replica import KvReplica
 
 MAX_WAITING_STEPS = 256
 MAX_SUBMITTED_STEPS = 2  # With the next step already checked, the device never waits for the core.
 MAX_FINISHED_STEPS = 1024
+_NO_POOL_REASON = "the worker has no KV pool"
+
+
+class _Stage(NamedTuple):
+    """The consecutive shards of a route that this worker runs."""
+
+    layers: range
+    next_index: int  # In the route. It is the route's length for the last stage.
 
 
 class _WaitingStep(NamedTuple):
     step: Step
+    stage: _Stage
     origin: Origin | None
-    sampling: list[bytes]  # Whole records; empty unless this worker is the last of the route.
+    sampling: list[bytes]  # Whole records; empty unless the stage is the last of the route.
     arrived_at: float
 
 
 class _SubmittedStep(NamedTuple):
     step: Step
+    stage: _Stage
     origin: Origin | None
     plan: StepPlan
     mask_positions: dict[int, int]
@@ -45,13 +57,16 @@ class _SubmittedStep(NamedTuple):
 
 
 class StepQueue:
-    def __init__(self, effects: Effects, membership: Membership) -> None:
+    def __init__(
+        self, effects: Effects, membership: Membership, get_layers: Callable[[], LayerSet]
+    ) -> None:
         self.step_count = 0
         self.overrun_count = 0
         self.constraints = Constraints(effects)
         self._sampling_records = SamplingRecords()
         self._effects = effects
         self._membership = membership
+        self._get_layers = get_layers
         self._chained = ChainedSteps()
         self._waiting: deque[_WaitingStep] = deque()
         self._submitted: deque[_SubmittedStep] = deque()
@@ -94,7 +109,7 @@ class StepQueue:
         ):
             if replica is None:
                 step = self._waiting.popleft().step
-                self._reject_step(step, RejectionCode.NO_KV_POOL, "the worker has no KV pool")
+                self._reject_step(step, RejectionCode.NO_KV_POOL, _NO_POOL_REASON)
             elif replica.streamer.has_backpressure(now) or self._is_mask_due(self._waiting[0]):
                 return
             elif self._try_step(self._waiting[0], replica, now):
@@ -103,7 +118,8 @@ class StepQueue:
                 self._is_head_dependent = True
 
     def finish_step(self, result: RunResult, current_replica: KvReplica | None, now: float) -> None:
-        step, origin, plan, mask_positions, replica, arrived_at = self._submitted.popleft()
+        submitted = self._submitted.popleft()
+        step, stage, origin, plan, _, replica, arrived_at = submitted
         wait_us = _to_microseconds(self._running_since - arrived_at)
         self._running_since, self._is_head_dependent = now, False
         if isinstance(result.outputs, DeviceError):
@@ -113,24 +129,29 @@ class StepQueue:
             states = replica.cache.table.encode_states(plan.damaged_blocks)
             reason = f"block {plan.damaged_blocks[0]} was damaged"
             self._reject_step(step, RejectionCode.MISSING_KV, reason, states)
+        elif not replica.cache.table.hosted_layers.issuperset(stage.layers):
+            replica.cache.discard_step(plan)
+            self._reject_absent_stage(step, stage)
         elif replica is current_replica and self._membership.is_step_allowed(step, origin):
-            self._forward_step(step, plan, result.outputs, mask_positions, now)
+            self._forward_step(submitted, result.outputs, now)
             new_ranges, token_count = replica.cache.commit_step(plan)
             row_count, duration_us = len(plan.batch.positions), _to_microseconds(result.duration_s)
-            finished = FinishedStep(step.step_id, row_count, duration_us, 0, wait_us)
+            finished = FinishedStep(
+                step.step_id, row_count, duration_us, 0, wait_us, step.stage_index
+            )
             self._finished.append((finished, now))
             self.step_count += 1
             self.overrun_count += result.is_overrun
             replica.cache.unpin_blocks(plan)
-            replica.streamer.append_ranges(new_ranges, token_count)
+            replica.streamer.append_ranges(stage.layers, new_ranges, token_count)
             return
         else:
             replica.cache.discard_step(plan)
         replica.cache.unpin_blocks(plan)
 
-    def list_pending_steps(self) -> list[int]:
-        submitted_ids = [submitted.step.step_id for submitted in self._submitted]
-        return submitted_ids + [waiting.step.step_id for waiting in self._waiting]
+    def list_pending_steps(self) -> list[Step]:
+        submitted_steps = [submitted.step for submitted in self._submitted]
+        return submitted_steps + [waiting.step for waiting in self._waiting]
 
     def measure_running_step(self, now: float) -> tuple[int, int]:
         """Return the microseconds and the row count of the step on the device, or zeros."""
@@ -149,20 +170,34 @@ class StepQueue:
             reason = f"the queue is full ({MAX_WAITING_STEPS} steps)"
             self._reject_step(step, RejectionCode.QUEUE_FULL, reason)
             return
-        is_last_hop = step.route[-1] == self._membership.configuration.worker_id
+        stage, layer_set = self._find_stage(step), self._get_layers()
+        if not layer_set.residency:
+            self._reject_step(step, RejectionCode.NO_KV_POOL, _NO_POOL_REASON)
+            return
+        if not layer_set.is_in_memory(stage.layers):
+            self._reject_absent_stage(step, stage)
+            return
+        is_last_hop = stage.next_index == len(step.route)
         try:
             records = (
                 self._sampling_records.resolve_records(step.sampling, now) if is_last_hop else []
             )
             if records and step.constraints:
-                graph = self._membership.configuration.graph
+                graph = layer_set.definitions[stage.layers[-1]].graph
                 self.constraints.apply_deltas(step.constraints, graph, now)
         except UnknownRecordError as error:
             self._reject_step(step, RejectionCode.UNKNOWN_RECORD, str(error))
         except StepRejectedError as error:
             self._reject_step(step, RejectionCode.INVALID_STEP, str(error))
         else:
-            self._waiting.append(_WaitingStep(step, origin, records, now))
+            self._waiting.append(_WaitingStep(step, stage, origin, records, now))
+
+    def _find_stage(self, step: Step) -> _Stage:
+        route, next_index = step.route, step.stage_index + 1
+        while next_index < len(route) and route[next_index] == route[step.stage_index]:
+            next_index += 1
+        boundaries = self._membership.configuration.shard_boundaries
+        return _Stage(range(boundaries[step.stage_index], boundaries[next_index]), next_index)
 
     def _is_mask_due(self, waiting: _WaitingStep) -> bool:
         deltas = waiting.step.constraints
@@ -170,9 +205,13 @@ class StepQueue:
 
     def _try_step(self, waiting: _WaitingStep, replica: KvReplica, now: float) -> bool:
         """Submit or reject a step. Return False if the outcome depends on a submitted step."""
-        step, origin, sampling, arrived_at = waiting
+        step, stage, origin, sampling, arrived_at = waiting
+        layer_set = self._get_layers()
+        if not layer_set.is_in_memory(stage.layers):
+            self._reject_absent_stage(step, stage)
+            return True
         try:
-            plan = plan_step(replica.cache.table, step, sampling)
+            plan = plan_step(replica.cache.table, step, stage.layers, sampling)
         except StepRejectedError as error:
             if self._submitted:
                 return False
@@ -190,17 +229,14 @@ class StepQueue:
         if sampling and step.constraints:
             mask_positions = self.constraints.attach_masks(step.constraints, plan.batch)
         self._submitted.append(
-            _SubmittedStep(step, origin, plan, mask_positions, replica, arrived_at)
+            _SubmittedStep(step, stage, origin, plan, mask_positions, replica, arrived_at)
         )
-        graph = self._membership.configuration.graph
-        self._effects.submit_run(graph, plan.batch, replica.cache.layout.layer_count)
+        self._effects.submit_run(layer_set.list_graphs(stage.layers), plan.batch)
         return True
 
-    def _forward_step(
-        self, step: Step, plan: StepPlan, outputs: bytes, mask_positions: dict[int, int], now: float
-    ) -> None:
-        next_hop = step.route.index(self._membership.configuration.worker_id) + 1
-        is_last_hop, trace = next_hop == len(step.route), step.trace
+    def _forward_step(self, submitted: _SubmittedStep, outputs: bytes, now: float) -> None:
+        step, stage, _, plan, mask_positions, *_ = submitted
+        is_last_hop, trace = stage.next_index == len(step.route), step.trace
         logprobs = None
         if is_last_hop:
             token_bytes = 4 * len(plan.batch.output_rows)
@@ -214,14 +250,18 @@ class StepQueue:
             self._effects.send_to_coordinator(result)
             self.constraints.append_outputs(step.constraints, mask_positions, outputs)
         else:
-            forwarded = replace(step, inputs=outputs, trace=trace)
-            self._effects.send_to_peer(step.route[next_hop], forwarded)
+            forwarded = replace(step, inputs=outputs, trace=trace, stage_index=stage.next_index)
+            self._effects.send_to_peer(step.route[stage.next_index], forwarded)
 
     def _send_to_first_worker(self, step: Step, result: StepResult, now: float) -> None:
-        if len(step.route) == 1:
+        if step.route[0] == step.route[-1]:
             self.add_source_result(result, step.route[0], now)
         else:
             self._effects.send_to_peer(step.route[0], result)
+
+    def _reject_absent_stage(self, step: Step, stage: _Stage) -> None:
+        reason = f"layers {stage.layers.start} to {stage.layers.stop - 1} are not all in memory"
+        self._reject_step(step, RejectionCode.LAYER_NOT_IN_MEMORY, reason)
 
     def _reject_step(
         self,

@@ -43,6 +43,11 @@ class StepTime(NamedTuple):
     row_ms: float
     context_ms: float  # Per row at `_REFERENCE_POSITION`; proportional to the position.
 
+    @property
+    def speed(self) -> float:
+        """The layers per second of a step with one row."""
+        return 1 / max(self.compute_duration(1, [_REFERENCE_POSITION]), 1e-6)
+
     def compute_duration(self, layer_count: int, positions: list[int]) -> float:
         """Return seconds."""
         context_ms = self.context_ms * sum(positions) / _REFERENCE_POSITION
@@ -78,16 +83,16 @@ class StepTimeEmulator(GraphRunner):
         self._handle_result = handle_result
         self._thread = DeviceThread(self, self._delay_result)
         self._timer = PreciseTimer()
-        self._submissions: deque[tuple[float, int]] = deque()  # Each run's time and layer count.
+        self._submission_times: deque[float] = deque()
         self._timings: deque[_RunTiming] = deque()
         self._idle_at = 0.0
 
     async def run_jobs(self) -> None:
         await self._thread.run_jobs()
 
-    def submit_run(self, graph: str, batch: Batch, layer_count: int) -> None:
-        self._submissions.append((time.monotonic(), layer_count))
-        self._thread.submit_run(graph, batch, layer_count)
+    def submit_run(self, graphs: tuple[str, ...], batch: Batch) -> None:
+        self._submission_times.append(time.monotonic())
+        self._thread.submit_run(graphs, batch)
 
     async def wait_until_idle(self) -> None:
         await self._thread.wait_until_idle()
@@ -95,16 +100,16 @@ class StepTimeEmulator(GraphRunner):
         self._timer.call_at(0.0, idle.set)
         await idle.wait()
 
-    def run_graph(self, graph: str, batch: Batch) -> bytes:
+    def run_graphs(self, graphs: tuple[str, ...], batch: Batch) -> bytes:
         """Run on the device thread, once the previous run's step time has passed."""
-        submitted_at, layer_count = self._submissions.popleft()
+        submitted_at = self._submission_times.popleft()
         if (remaining_s := self._idle_at - time.monotonic()) > 0:
             time.sleep(remaining_s)
         started_at = deadline = max(submitted_at, self._idle_at)
         is_overrun = False
         try:
-            outputs = self._device.run_graph(graph, batch)
-            deadline += self._step_time.compute_duration(layer_count, batch.positions.tolist())
+            outputs = self._device.run_graphs(graphs, batch)
+            deadline += self._step_time.compute_duration(len(graphs), batch.positions.tolist())
             is_overrun = time.monotonic() > deadline
             return outputs
         finally:

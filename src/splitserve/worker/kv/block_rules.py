@@ -1,6 +1,8 @@
 """The per-row work of the KV block rules, compiled: it lies on the path of every token.
 
 Each function takes the block table as an array of `BLOCK`, and packed records as they arrived.
+`lengths` holds the valid lengths of the layers in question, as [layer, block]. A position is valid
+only if it is valid in all of them.
 """
 
 import enum
@@ -13,7 +15,7 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_hexdigest
 
 from splitserve.protocol.peer import KV_RANGE
-from splitserve.protocol.worker import NO_BLOCK, SEGMENT
+from splitserve.protocol.worker import BLOCK_STATE, NO_BLOCK, SEGMENT
 from splitserve.tensor.kernels.compiler import lock_compilation
 
 BLOCK = np.dtype(
@@ -21,7 +23,7 @@ BLOCK = np.dtype(
         ("generation", "i8"),  # 0 for a block that is not in use.
         ("parent_generation", "i8"),
         ("parent", "i4"),
-        ("valid_length", "i4"),
+        ("claimed_length", "i4"),  # Counts as valid within one call, and is 0 between calls.
         ("pin_count", "i4"),
         ("is_overwritten", "?"),  # A submitted step is writing another generation into it.
     ],
@@ -30,13 +32,16 @@ BLOCK = np.dtype(
 
 Records: TypeAlias = NDArray[Any]
 Indices: TypeAlias = NDArray[np.int32]
+Lengths: TypeAlias = NDArray[np.int16]
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
 _SEGMENT_BYTES, _RANGE_BYTES = SEGMENT.itemsize, KV_RANGE.itemsize
+_STATE_BYTES = BLOCK_STATE.itemsize
+_LENGTHS = numba.int16[:, ::1]
 _BLOCKS, _BYTES = numba.from_dtype(BLOCK)[::1], numba.typeof(b"")
 _INT, _VECTOR, _EXTENTS = numba.int64, numba.int32[::1], numba.int32[:, ::1]
 # Numba's cache sees only changes to this file, so an entry's name covers the imported constants.
-_IMPORTS_DIGEST = xxh3_64_hexdigest(repr((SEGMENT, KV_RANGE, NO_BLOCK)).encode())
+_IMPORTS_DIGEST = xxh3_64_hexdigest(repr((SEGMENT, KV_RANGE, BLOCK_STATE, NO_BLOCK)).encode())
 
 
 class Failure(enum.IntEnum):
@@ -65,18 +70,36 @@ def _has_generation(blocks: Records, block: int, generation: int) -> bool:
     return bool(0 <= block < len(blocks) and 0 < generation == blocks[block]["generation"])
 
 
-@_compile(_BLOCKS, _INT, _INT, _VECTOR)
-def _claim_extent(blocks: Records, block: int, end: int, extent: Indices) -> None:
+@_compile(_BLOCKS, _LENGTHS, _INT)
+def _get_valid_length(blocks: Records, lengths: Lengths, block: int) -> int:
+    length = lengths[0, block]
+    for layer in range(1, len(lengths)):
+        length = min(length, lengths[layer, block])
+    return int(max(length, blocks[block]["claimed_length"]))
+
+
+@_compile(_BLOCKS, _LENGTHS, _INT, _INT, _VECTOR)
+def _claim_extent(blocks: Records, lengths: Lengths, block: int, end: int, extent: Indices) -> None:
     """Treat the positions before `end` as valid for now, and store the new ones in `extent`."""
-    length = blocks[block]["valid_length"]
+    length = _get_valid_length(blocks, lengths, block)
     extent[0], extent[1], extent[2] = block, length, max(end - length, 0)
-    blocks[block]["valid_length"] += extent[2]
+    blocks[block]["claimed_length"] = length + extent[2]
 
 
 @_compile(_BLOCKS, _EXTENTS)
 def _undo_claims(blocks: Records, extents: Indices) -> None:
     for index in range(len(extents)):
-        blocks[extents[index, 0]]["valid_length"] -= extents[index, 2]
+        blocks[extents[index, 0]]["claimed_length"] = 0
+
+
+@_compile(_LENGTHS, _EXTENTS)
+def has_valid_position(lengths: Lengths, extents: Indices) -> bool:
+    """Return whether a position of `extents` is already valid in one of the layers."""
+    is_found = False
+    for index in range(len(extents)):
+        for layer in range(len(lengths) if extents[index, 2] else 0):
+            is_found |= lengths[layer, extents[index, 0]] > extents[index, 1]
+    return is_found
 
 
 # Steps
@@ -99,9 +122,9 @@ def count_segment_rows(packed: bytes, block_count: int, block_size: int) -> int:
     return row_count
 
 
-@_compile(_BLOCKS, _BYTES, _INT)
+@_compile(_BLOCKS, _LENGTHS, _BYTES, _INT)
 def check_segments(
-    blocks: Records, packed: bytes, block_size: int
+    blocks: Records, lengths: Lengths, packed: bytes, block_size: int
 ) -> tuple[list[tuple[int, int, int]], Indices]:
     """Require every earlier position of each segment to be valid, or to precede it in the step.
 
@@ -119,14 +142,14 @@ def check_segments(
                 failures.append((block, Failure.GENERATION.value, generation))
                 break
             state = blocks[block]
-            if state["valid_length"] < required_length:
+            if _get_valid_length(blocks, lengths, block) < required_length:
                 failures.append((block, Failure.VALID_LENGTH.value, required_length))
             if (state["parent"] == NO_BLOCK) != (remaining_depth == 0):
                 failures.append((tail, Failure.DEPTH.value, depth))
                 break
             block, generation = state["parent"], state["parent_generation"]
             required_length = block_size
-        _claim_extent(blocks, tail, offset + segment["row_count"], extents[index])
+        _claim_extent(blocks, lengths, tail, offset + segment["row_count"], extents[index])
     _undo_claims(blocks, extents)
     return failures, extents
 
@@ -181,16 +204,18 @@ def has_conflict(blocks: Records, read_blocks: Indices, new_extents: Indices) ->
     return is_found
 
 
-@_compile(_BLOCKS, _EXTENTS, _INT, numba.int64[::1], _INT)
+@_compile(_LENGTHS, _EXTENTS, _INT, numba.int64[::1], _INT)
 def extend_blocks(
-    blocks: Records, extents: Indices, block_size: int, changed_at: Records, change_count: int
+    lengths: Lengths, extents: Indices, block_size: int, changed_at: Records, change_count: int
 ) -> list[int]:
     """Make the positions of `extents` valid, and return the blocks that this fills."""
     full_blocks = []
     for index in range(len(extents)):
         block, offset, token_count = extents[index, 0], extents[index, 1], extents[index, 2]
         if token_count:
-            blocks[block]["valid_length"], changed_at[block] = offset + token_count, change_count
+            changed_at[block] = change_count
+            for layer in range(len(lengths)):
+                lengths[layer, block] = offset + token_count
             if offset + token_count == block_size:
                 full_blocks.append(block)
     return full_blocks
@@ -239,24 +264,37 @@ def has_pinned_range(blocks: Records, packed: bytes) -> bool:
     return is_found
 
 
-@_compile(_BLOCKS, _BYTES)
-def select_appendable(blocks: Records, packed: bytes) -> tuple[Indices, int]:
+@_compile(_LENGTHS, _BYTES)
+def has_equal_lengths(lengths: Lengths, packed: bytes) -> bool:
+    """Return whether the block of each range has one valid length in all of the layers."""
+    is_equal = True
+    for kv_range in np.frombuffer(packed, KV_RANGE):
+        block = kv_range["block"]
+        for layer in range(len(lengths) if 0 <= block < lengths.shape[1] else 0):
+            is_equal &= lengths[layer, block] == lengths[0, block]
+    return is_equal
+
+
+@_compile(_BLOCKS, _LENGTHS, _BYTES)
+def select_appendable(blocks: Records, lengths: Lengths, packed: bytes) -> tuple[Indices, int]:
     """Return the end of each range that continues its block's valid positions, and their total."""
     ranges = np.frombuffer(packed, KV_RANGE)
     extents, token_count = np.zeros((len(ranges), 3), np.int32), 0
     for index, kv_range in enumerate(ranges):
         block, offset = kv_range["block"], kv_range["offset"]
         is_current = _has_generation(blocks, block, kv_range["generation"])
-        if is_current and offset <= blocks[block]["valid_length"]:
-            _claim_extent(blocks, block, offset + kv_range["token_count"], extents[index])
+        if is_current and offset <= _get_valid_length(blocks, lengths, block):
+            _claim_extent(blocks, lengths, block, offset + kv_range["token_count"], extents[index])
             token_count += extents[index, 2]
     _undo_claims(blocks, extents)
     return extents, token_count
 
 
-@_compile(_BLOCKS, _BYTES, _INT)
-def select_readable(blocks: Records, packed: bytes, token_limit: int) -> tuple[Indices, bool, int]:
-    """Return the valid part of the ranges, up to `token_limit` tokens.
+@_compile(_BLOCKS, _LENGTHS, _LENGTHS, _BYTES, _INT)
+def select_readable(
+    blocks: Records, lengths: Lengths, absent_lengths: Lengths, packed: bytes, token_limit: int
+) -> tuple[Indices, bool, int]:
+    """Return the valid part of the ranges that are in memory, up to `token_limit` tokens.
 
     Also return whether it includes the start of a block, and the number of leading ranges that the
     limit did not truncate.
@@ -268,8 +306,11 @@ def select_readable(blocks: Records, packed: bytes, token_limit: int) -> tuple[I
         is_current = _has_generation(blocks, block, kv_range["generation"])
         if not is_current or blocks[block]["is_overwritten"]:
             continue
-        end = min(blocks[block]["valid_length"], offset + kv_range["token_count"])
-        if end <= offset:
+        end = min(_get_valid_length(blocks, lengths, block), offset + kv_range["token_count"])
+        is_absent = False
+        for layer in range(len(absent_lengths)):
+            is_absent |= absent_lengths[layer, block] > offset
+        if end <= offset or is_absent:
             continue
         extents[index, 0], extents[index, 1] = block, offset
         extents[index, 2] = min(end - offset, token_limit - token_count)
@@ -277,3 +318,31 @@ def select_readable(blocks: Records, packed: bytes, token_limit: int) -> tuple[I
         if token_count > token_limit:
             return extents, has_start, index
     return extents, has_start, len(ranges)
+
+
+# Reports
+
+
+@_compile(_BLOCKS, _LENGTHS, _VECTOR, _VECTOR)
+def encode_states(
+    blocks: Records, lengths: Lengths, layers: Indices, indices: Indices
+) -> NDArray[np.uint8]:
+    """Return the packed states of the blocks at `indices` in `layers`, which ascend.
+
+    `lengths` covers the whole model. Without layers, a block gets one record with an empty range.
+    """
+    packed = np.empty(len(indices) * max(len(layers), 1) * _STATE_BYTES, np.uint8)
+    states, state_count = np.frombuffer(packed, BLOCK_STATE), 0
+    for block in indices:
+        stop_layer = previous_length = -1
+        for index in range(max(len(layers), 1)):
+            layer = layers[index] if len(layers) else 0
+            length = lengths[layer, block] if len(layers) else 0
+            if layer != stop_layer or length != previous_length:
+                state = states[state_count]
+                state["block"], state["generation"] = block, blocks[block]["generation"]
+                state["valid_length"], state["start_layer"] = length, layer
+                state_count += 1
+            stop_layer, previous_length = layer + min(len(layers), 1), length
+            states[state_count - 1]["stop_layer"] = stop_layer
+    return packed[: state_count * _STATE_BYTES]

@@ -1,64 +1,63 @@
-"""The header and the valid length of each KV block, and the record of their changes."""
+"""The header and the valid lengths of each KV block, and the record of their changes."""
 
 from collections.abc import Iterable, Sequence
 
 import numpy as np
-from numpy.typing import NDArray
 
-from splitserve.protocol.worker import BLOCK_STATE, NO_BLOCK, BlockHeader, Record
+from splitserve.protocol.worker import NO_BLOCK, BlockHeader
+from splitserve.tensor.device import Blocks, KvLayout
 from splitserve.worker.kv import block_rules
-from splitserve.worker.kv.block_rules import BLOCK, Indices
+from splitserve.worker.kv.block_rules import BLOCK, Indices, Lengths
+from splitserve.worker.kv.pages import PageTable
 from splitserve.worker.kv.tombstones import Tombstones
 
 MAX_BLOCK_SIZE = 2**15 - 1
 MAX_GENERATION = 2**63 - 1
 
-
-class SealedBlock(Record, frozen=True):
-    """A full block, with the checksum that was taken when it filled."""
-
-    header: BlockHeader
-    checksum: int  # XXH3-64 of the data, in the format of `Device.read_kv`.
-
-
-class SealTable:
-    def __init__(self) -> None:
-        self.pending_blocks: set[int] = set()  # Full, and without a checksum so far.
-        self.sealed_blocks: dict[int, SealedBlock] = {}
-        self.changed_blocks: set[int] = set()  # Sealed or unsealed; the checkpointer empties it.
-
-    def seal_block(self, sealed: SealedBlock) -> None:
-        block = sealed.header.block
-        self.pending_blocks.remove(block)
-        self.sealed_blocks[block] = sealed
-        self.changed_blocks.add(block)
-
-    def unseal_block(self, block: int) -> None:
-        self.pending_blocks.discard(block)
-        if self.sealed_blocks.pop(block, None):
-            self.changed_blocks.add(block)
+_SavedState = tuple[int, np.void, Lengths]  # A block, its record and its valid lengths.
 
 
 class BlockTable:
-    def __init__(self, block_count: int, block_size: int, change_count: int) -> None:
-        self.block_count = block_count
-        self.block_size = block_size
+    """All layers share a block's header."""
+
+    def __init__(self, layout: KvLayout, change_count: int) -> None:
+        self.block_count = block_count = layout.block_count
+        self.block_size = layout.block_size
         self.change_count = change_count
         self.headers: dict[int, BlockHeader] = {}  # Of the blocks in use.
-        self.seals = SealTable()
         self.tombstones = Tombstones()
         self.blocks = np.zeros(block_count, BLOCK)
-        self._valid_lengths = self.blocks["valid_length"]
-        self._changed_at = np.full(block_count, change_count)  # A new pool changes every block.
+        self.pages = PageTable(layout.layer_count, block_count)
+        self.unsealed_blocks: set[int] = set()  # Each has a full page without a checksum.
+        self.changed_at = np.full(block_count, change_count)  # A new pool changes every block.
+        self._assigned_at = np.zeros(block_count, np.int64)  # The change that set the header.
+        self.hosted_layers: frozenset[int] = frozenset()
+        self._sorted_layers = np.zeros(0, np.int32)
+
+    def set_hosted_layers(self, layers: frozenset[int]) -> None:
+        """Forget the pages of all other layers, and report those restored for a new one."""
+        for layer, lengths in enumerate(self.pages.valid_lengths):
+            if layer not in layers and lengths.any():
+                self.mark_changed(lengths.nonzero()[0])
+                self.pages.clear_pages(layer, slice(None))
+            elif layer in layers - self.hosted_layers:
+                self.mark_changed(lengths.nonzero()[0])
+        self.hosted_layers = layers
+        self._sorted_layers = np.array(sorted(layers), np.int32)
 
     def get_generation(self, block: int) -> int:
         header = self.headers.get(block)
         return header.generation if header else 0
 
-    def get_valid_length(self, block: int, generation: int) -> int:
-        """Return 0 unless `block` has this generation."""
-        is_current = 0 < generation == self.get_generation(block)
-        return int(self._valid_lengths[block]) if is_current else 0
+    def get_lengths(self, layers: range) -> Lengths:
+        """Return a view of the valid lengths, as [layer, block]."""
+        return self.pages.valid_lengths[layers.start : layers.stop]
+
+    def get_valid_length(self, layers: range, block: int, generation: int) -> int:
+        """Return the lowest valid length in `layers`, or 0 unless `block` has this generation."""
+        if not 0 < generation == self.get_generation(block):
+            return 0
+        return int(min(self.pages.valid_lengths[layers.start : layers.stop, block].tolist()))
 
     def is_in_range(self, block: int) -> bool:
         return 0 <= block < self.block_count
@@ -81,6 +80,7 @@ class BlockTable:
     def replace_header(self, header: BlockHeader) -> None:
         self.clear_block(header.block)
         self.headers[header.block] = header
+        self._assigned_at[header.block] = self.change_count
         self._write_header(header)
 
     def add_tombstones(self, blocks: Iterable[tuple[int, int]]) -> None:
@@ -89,48 +89,53 @@ class BlockTable:
             if self.is_in_range(block):
                 self.tombstones.record_drop(block, generation)
 
-    def preview_headers(self, headers: dict[int, BlockHeader]) -> list[tuple[int, np.void]]:
+    def preview_headers(self, headers: dict[int, BlockHeader]) -> list[_SavedState]:
         """Show `headers` to the compiled rules, until `restore_states` gets the result."""
-        previous_states = []
+        previous_states, lengths = [], self.pages.valid_lengths
         for block, header in headers.items():
-            previous_states.append((block, self.blocks[block].copy()))
+            previous_states.append((block, self.blocks[block].copy(), lengths[:, block].copy()))
             self._write_header(header)
+            lengths[:, block] = 0
         return previous_states
 
-    def restore_states(self, states: list[tuple[int, np.void]]) -> None:
-        for block, state in states:
+    def restore_states(self, states: list[_SavedState]) -> None:
+        for block, state, lengths in states:
             self.blocks[block] = state
+            self.pages.valid_lengths[:, block] = lengths
 
     def clear_block(self, block: int) -> None:
         self.headers.pop(block, None)
-        self.seals.unseal_block(block)
-        self.blocks[block]["generation"] = self._valid_lengths[block] = 0
+        self.blocks[block]["generation"] = 0
+        self.pages.clear_pages(slice(None), block)
         self.mark_changed(block)
 
-    def extend_blocks(self, extents: Indices) -> None:
+    def extend_blocks(self, layers: range, extents: Indices) -> None:
         self.change_count += 1
-        self.seals.pending_blocks.update(
+        lengths = self.get_lengths(layers)
+        self.unsealed_blocks.update(
             block_rules.extend_blocks(
-                self.blocks, extents, self.block_size, self._changed_at, self.change_count
+                lengths, extents, self.block_size, self.changed_at, self.change_count
             )
         )
 
-    def mark_changed(self, block: int) -> None:
+    def mark_changed(self, blocks: int | Blocks) -> None:
         self.change_count += 1
-        self._changed_at[block] = self.change_count
+        self.changed_at[blocks] = self.change_count
 
-    def list_changed_blocks(self, since: int) -> NDArray[np.intp]:
+    def list_changed_blocks(self, since: int) -> Blocks:
         """For `since` 0, return the blocks in use."""
-        return (self._changed_at > since if since else self.blocks["generation"]).nonzero()[0]
+        return (self.changed_at > since if since else self.blocks["generation"]).nonzero()[0]
 
-    def encode_states(self, blocks: Sequence[int] | NDArray[np.intp]) -> bytes:
-        states = np.empty(len(blocks), BLOCK_STATE)
-        states["block"] = blocks
-        states["generation"] = self.blocks["generation"][states["block"]]
-        states["valid_length"] = self._valid_lengths[states["block"]]
+    def list_new_headers(self, blocks: Blocks, since: int) -> list[BlockHeader]:
+        new_blocks = blocks[self._assigned_at[blocks] > since].tolist()
+        return [self.headers[block] for block in new_blocks if block in self.headers]
+
+    def encode_states(self, blocks: Sequence[int] | Blocks) -> bytes:
+        lengths, indices = self.pages.valid_lengths, np.array(blocks, np.int32)
+        states = block_rules.encode_states(self.blocks, lengths, self._sorted_layers, indices)
         return states.tobytes()
 
     def _write_header(self, header: BlockHeader) -> None:
         state = self.blocks[header.block]
-        state["generation"], state["valid_length"] = header.generation, 0
+        state["generation"] = header.generation
         state["parent"], state["parent_generation"] = header.parent, header.parent_generation

@@ -1,21 +1,25 @@
 """Every read and write of one KV pool, under the block rules.
 
-A valid position never changes, and no block changes while a submitted step has it pinned.
+A valid position never changes, and no page changes while a submitted step has it pinned.
 """
 
 import logging
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
+from itertools import groupby
+from typing import NamedTuple
 
 import numpy as np
-from xxhash import xxh3_64, xxh3_64_intdigest
+from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest
 
 from splitserve.protocol.peer import KV_RANGE, KvPayload
-from splitserve.protocol.worker import BlockCopy, BlockHeader, pack_records
+from splitserve.protocol.worker import BlockCopy, BlockHeader, LayerRange, pack_records
 from splitserve.tensor.device import KvLayout
-from splitserve.worker.interface import CHUNK_BYTES, KvStorage
+from splitserve.worker.interface import KvStorage
 from splitserve.worker.kv import block_rules
-from splitserve.worker.kv.blocks import BlockTable, SealedBlock
+from splitserve.worker.kv.block_rules import Lengths
+from splitserve.worker.kv.blocks import BlockTable
 from splitserve.worker.kv.step_plan import StepPlan
 
 logger = logging.getLogger(__name__)
@@ -24,8 +28,18 @@ MAX_DEFERRED_CHANGES = 1024
 ERASE_BATCH_BYTES = 2**20  # Zeroing thousands of blocks at once would delay polls.
 
 
-class BlockUnavailableError(Exception):
-    """A full block was dropped or replaced while it was being read."""
+class Page(NamedTuple):
+    data: bytes  # In the format of `Device.read_kv_page`.
+    token_count: int
+    checksum: int  # XXH3-64 of `data`.
+
+
+class StoredBlock(NamedTuple):
+    """What the block store has of a block. The arrays are indexed by layer."""
+
+    header: BlockHeader
+    lengths: Lengths
+    checksums: NDArray[np.uint64]
 
 
 class KvCache:
@@ -34,20 +48,32 @@ class KvCache:
     ) -> None:
         self.handle = handle
         self.layout = layout
-        self.token_bytes = layout.token_bytes
-        self.table = BlockTable(layout.block_count, layout.block_size, change_count)
+        self.table = BlockTable(layout, change_count)
         self.is_attached = True  # Otherwise the storage may hold another pool.
         self.is_restoring = False
+        self.congested_layers: set[int] = set()  # On disk, with no memory for further pages.
         self._storage = storage
         self._pool_id = xxh3_64_intdigest(handle.encode())
         self._plans: list[StepPlan] = []  # Of the submitted steps.
         self._deferred_changes: deque[Callable[[], None]] = deque()
-        self._unerased_ends: dict[int, int] = {}  # By block: where its dropped data ends.
+        self._unerased_layers: dict[int, list[int]] = {}  # By dropped block.
         self._dropped_generations: dict[int, int] = {}  # By block, the newest; while restoring.
 
-    def count_tokens(self, byte_count: int) -> int:
+    def count_tokens(self, layers: range, byte_count: int) -> int:
         """Convert bytes to tokens, rounding up."""
-        return -(-byte_count // self.token_bytes)
+        return -(-byte_count // self.get_token_bytes(layers))
+
+    def get_token_bytes(self, layers: range) -> int:
+        return len(layers) * self.layout.layer_token_bytes
+
+    def has_layers(self, layers: LayerRange) -> bool:
+        return 0 <= layers[0] < layers[1] <= self.layout.layer_count
+
+    def set_hosted_layers(self, layers: frozenset[int]) -> None:
+        if layers != self.table.hosted_layers:
+            for layer in layers:
+                self._storage.add_kv_layer(layer)
+            self.table.set_hosted_layers(layers)
 
     # Steps
 
@@ -59,6 +85,13 @@ class KvCache:
         )
 
     def pin_blocks(self, plan: StepPlan) -> None:
+        table = self.table
+        if block_rules.has_valid_position(table.get_lengths(plan.layers), plan.new_extents):
+            # A row is written in all of the step's layers, so those that are ahead give it up.
+            for block, offset, token_count in plan.new_extents.tolist():
+                if token_count and block not in plan.new_headers:
+                    table.pages.truncate_pages(plan.layers, block, offset)
+                    table.mark_changed(block)
         self._plans.append(plan)
         self._add_pins(plan, 1)
 
@@ -66,7 +99,7 @@ class KvCache:
         """Return the packed ranges that became valid, and their token count."""
         for header in plan.new_headers.values():
             self.table.replace_header(header)  # Despite a new tombstone: the data is written.
-        self.table.extend_blocks(plan.new_extents)
+        self.table.extend_blocks(plan.layers, plan.new_extents)
         ranges, token_count = block_rules.label_extents(self.table.blocks, plan.new_extents)
         return ranges.tobytes(), token_count
 
@@ -83,21 +116,21 @@ class KvCache:
 
     # Other changes
 
-    def schedule_change(
-        self, apply_change: Callable[[], None], blocks: list[int], ranges: bytes = b""
-    ) -> None:
-        """Apply a change once `blocks` and `ranges` are unpinned, and after all earlier changes.
+    def schedule_change(self, apply_change: Callable[[], None], blocks: list[int]) -> None:
+        """Apply a change once `blocks` are unpinned, and after all earlier changes."""
+        self._apply_or_defer(apply_change, is_pinned=any(map(self._is_pinned, blocks)))
 
-        If a hung device fills the queue, the change is lost, as its message could have been.
-        """
-        if not (
-            self._deferred_changes
-            or any(map(self._is_pinned, blocks))
-            or block_rules.has_pinned_range(self.table.blocks, ranges)
-        ):
-            apply_change()
-        elif len(self._deferred_changes) < MAX_DEFERRED_CHANGES:
-            self._deferred_changes.append(apply_change)
+    def schedule_write(self, write_payload: Callable[[], None], payload: KvPayload) -> None:
+        """Like `schedule_change`, but a step pins a block's pages only in its own layers."""
+        start, stop = payload.layers
+        is_pinned = any(
+            self._is_pinned(header.block) and self.table.can_assign(header)
+            for header in payload.headers
+        ) or (
+            any(start < plan.layers.stop and plan.layers.start < stop for plan in self._plans)
+            and block_rules.has_pinned_range(self.table.blocks, payload.ranges)
+        )
+        self._apply_or_defer(write_payload, is_pinned=is_pinned)
 
     def detach_storage(self) -> None:
         """Discard the deferred changes too, because they would modify the next pool."""
@@ -106,35 +139,30 @@ class KvCache:
 
     def is_well_formed(self, payload: KvPayload) -> bool:
         token_count = block_rules.count_range_tokens(payload.ranges, self.layout.block_size)
-        expected_size = token_count * self.token_bytes
-        return payload.pool_id == self._pool_id and len(payload.data) == expected_size
+        return (
+            payload.pool_id == self._pool_id
+            and self.has_layers(payload.layers)
+            and len(payload.data) == token_count * self.get_token_bytes(range(*payload.layers))
+        )
 
     def write_payload(self, payload: KvPayload) -> None:
-        """Append the part of each well-formed range that continues its block's valid positions."""
+        """Append the part of each well-formed range that continues a hosted layer's page."""
         for header in payload.headers:
             self.table.assign_header(header)
-        extents, token_count = block_rules.select_appendable(self.table.blocks, payload.ranges)
-        if not token_count:
-            return
-        data, size = payload.data, self.token_bytes
-        if token_count * size < len(data):
-            ends = np.frombuffer(payload.ranges, KV_RANGE)["token_count"].cumsum().tolist()
-            parts = zip(ends, extents[:, 2].tolist(), strict=True)
-            data = b"".join([data[(end - count) * size : end * size] for end, count in parts])
-        self._storage.write_kv(extents, data)
-        self.table.extend_blocks(extents)
+        self._append_tokens(range(*payload.layers), payload.ranges, payload.data)
 
     def copy_blocks(self, copies: Iterable[BlockCopy]) -> None:
+        table = self.table
         for copy in copies:
             target = copy.target
-            if not self.table.is_in_range(target.block):
+            if not table.is_in_range(target.block):
                 continue
-            valid_length = self.table.get_valid_length(copy.source, copy.source_generation)
-            token_count = min(valid_length, copy.token_count)
-            data = self._read_tokens(copy.source, 0, token_count) if token_count > 0 else b""
-            self._write_tokens(target, 0, data)
+            table.assign_header(target)
+            has_source = 0 < copy.source_generation == table.get_generation(copy.source)
+            if has_source and 0 < target.generation == table.get_generation(target.block):
+                self._copy_tokens(copy.source, target, min(copy.token_count, table.block_size))
             # The coordinator assumes an outcome, so the next report must state the real one.
-            self.table.mark_changed(target.block)
+            table.mark_changed(target.block)
 
     def drop_blocks(self, blocks: Iterable[tuple[int, int]]) -> None:
         for block, generation in blocks:
@@ -146,54 +174,55 @@ class KvCache:
 
     def erase_dropped_data(self) -> None:
         """Zero one batch of dropped positions, except those that have become valid again."""
-        token_budget = self.count_tokens(ERASE_BATCH_BYTES)
-        for block in list(self._unerased_ends):
-            if self._is_pinned(block):
-                continue
-            end = self._unerased_ends[block]
-            valid_length = self.table.get_valid_length(block, self.table.get_generation(block))
-            start = max(valid_length, end - token_budget)
-            if start < end:
-                zeros = bytes((end - start) * self.token_bytes)
-                self._storage.write_kv(np.array([(block, start, end - start)], np.int32), zeros)
-                token_budget -= end - start
-            if start > valid_length:
-                self._unerased_ends[block] = start
-                return
-            del self._unerased_ends[block]
+        remaining_bytes = ERASE_BATCH_BYTES
+        for block, layers in list(self._unerased_layers.items()):
+            while layers and not self._is_pinned(block):
+                if remaining_bytes <= 0:
+                    return
+                if (layer := layers.pop()) in self.table.hosted_layers:
+                    valid_length = int(self.table.pages.valid_lengths[layer, block])
+                    self._storage.erase_kv_page(layer, block, valid_length)
+                    remaining_bytes -= self.layout.page_bytes
+            if not layers:
+                del self._unerased_layers[block]
 
-    # Checksums and checkpoints. Any other method may be called while a generator is suspended.
+    # Checksums and the block store
 
-    def verify_block(self, header: BlockHeader) -> Iterator[bytes]:
-        """Yield a full block in chunks. Then seal it, or compare it with its checksum.
+    def read_page(self, layer: int, block: int) -> Page | None:
+        """Return a page that is wholly in memory. A full one is sealed, or compared with its seal.
 
-        Raises `BlockUnavailableError`, also after dropping a block that does not match.
+        Return None otherwise, and after dropping a block that does not match.
         """
-        block, block_size, hasher = header.block, self.layout.block_size, xxh3_64()
-        for offset, token_count in self._split_block():
-            is_full = self.table.get_valid_length(block, header.generation) == block_size
-            is_overwritten = self.table.blocks[block]["is_overwritten"]
-            if not is_full or is_overwritten or not self.is_attached:
-                raise BlockUnavailableError
-            chunk = self._read_tokens(block, offset, token_count)
-            hasher.update(chunk)
-            if offset + token_count == block_size:
-                self._apply_checksum(SealedBlock(header, hasher.intdigest()))
-            yield chunk
+        pages = self.table.pages
+        token_count = int(pages.valid_lengths[layer, block])
+        is_resident = self.is_attached and token_count and not pages.absent_lengths[layer, block]
+        if not is_resident or self.table.blocks[block]["is_overwritten"]:
+            return None
+        data = self._storage.read_kv_page(layer, block, token_count)
+        checksum = xxh3_64_intdigest(data)
+        if int(pages.sealed_checksums[layer, block]) not in (0, checksum):
+            self._drop_damaged_block(block)
+            return None
+        if token_count == self.layout.block_size:
+            pages.sealed_checksums[layer, block] = checksum
+        return Page(data, token_count, checksum)
 
-    def restore_block(self, sealed: SealedBlock, data: bytes) -> Iterator[None]:
-        """Write verified data as if a peer had sent it, yielding after each chunk."""
-        header, token_bytes = sealed.header, self.token_bytes
-        block, seals = header.block, self.table.seals
-        for offset, token_count in self._split_block():
-            is_dropped = header.generation <= self._dropped_generations.get(block, 0)
-            if is_dropped or self._is_pinned(block) or not self.is_attached:
-                return
-            chunk = data[offset * token_bytes : (offset + token_count) * token_bytes]
-            self._write_tokens(header, offset, chunk)
-            if block in seals.pending_blocks and self.table.headers[block] == header:
-                seals.seal_block(sealed)
-            yield
+    def restore_block(self, stored: StoredBlock) -> None:
+        """Make the stored pages valid and absent. No layer is in memory during a restore."""
+        header, table, pages = stored.header, self.table, self.table.pages
+        block = header.block
+        if header.generation <= self._dropped_generations.get(block, 0):
+            return
+        table.assign_header(header)
+        if table.headers.get(block) != header:
+            return
+        layers = np.flatnonzero(stored.lengths > pages.valid_lengths[:, block])
+        if table.hosted_layers:  # Otherwise the first assignment selects them.
+            layers = np.fromiter(table.hosted_layers.intersection(layers.tolist()), np.intp)
+        lengths = stored.lengths[layers]
+        pages.valid_lengths[layers, block] = pages.absent_lengths[layers, block] = lengths
+        pages.record_slot(layers, block, lengths, stored.checksums[layers])
+        table.mark_changed(block)
 
     def finish_restore(self) -> None:
         self.is_restoring = False
@@ -201,31 +230,66 @@ class KvCache:
 
     # Reads
 
-    def read_payload(self, ranges: bytes, token_limit: int) -> tuple[KvPayload, int]:
+    def read_payload(self, layers: range, ranges: bytes, token_limit: int) -> tuple[KvPayload, int]:
         """Read the valid part of packed `ranges`, up to `token_limit` tokens.
 
         Also return the number of leading ranges that `token_limit` did not truncate.
         """
         blocks = self.table.blocks
-        extents, has_start, range_count = block_rules.select_readable(blocks, ranges, token_limit)
+        absent_lengths = self.table.pages.absent_lengths[layers.start : layers.stop]
+        extents, has_start, range_count = block_rules.select_readable(
+            blocks, self.table.get_lengths(layers), absent_lengths, ranges, token_limit
+        )
         found, token_count = block_rules.label_extents(blocks, extents)
         headers = [
             self.table.headers[block]
             for block, offset, count in (extents.tolist() if has_start else ())
             if count and offset == 0
         ]
-        data = self._storage.read_kv(extents) if token_count else b""
-        return KvPayload(self._pool_id, headers, found.tobytes(), data), range_count
+        data = self._storage.read_kv(extents, layers) if token_count else b""
+        bounds = layers.start, layers.stop
+        return KvPayload(self._pool_id, bounds, headers, found.tobytes(), data), range_count
 
-    def _read_tokens(self, block: int, offset: int, token_count: int) -> bytes:
-        return self._storage.read_kv(np.array([(block, offset, token_count)], np.int32))
+    def _apply_or_defer(self, apply_change: Callable[[], None], *, is_pinned: bool) -> None:
+        """If a hung device fills the queue, the change is lost, as its message could have been."""
+        if not (is_pinned or self._deferred_changes):
+            apply_change()
+        elif len(self._deferred_changes) < MAX_DEFERRED_CHANGES:
+            self._deferred_changes.append(apply_change)
 
-    def _write_tokens(self, header: BlockHeader, offset: int, data: bytes) -> None:
-        self.table.assign_header(header)
-        if self.table.get_generation(header.block) == header.generation:
-            kv_range = header.block, header.generation, offset, len(data) // self.token_bytes
-            ranges = pack_records([kv_range], KV_RANGE)
-            self.write_payload(KvPayload(self._pool_id, [], ranges, data))
+    def _append_tokens(self, layers: range, ranges: bytes, data: bytes) -> None:
+        table, lengths = self.table, self.table.get_lengths(layers)
+        extents, token_count = block_rules.select_appendable(table.blocks, lengths, ranges)
+        is_hosted = table.hosted_layers.issuperset(layers)
+        if len(layers) > 1 and not (is_hosted and block_rules.has_equal_lengths(lengths, ranges)):
+            shape = -1, len(layers), self.layout.layer_token_bytes
+            tokens = np.frombuffer(data, np.uint8).reshape(shape)
+            for index in range(len(layers)):
+                self._append_tokens(layers[index : index + 1], ranges, tokens[:, index].tobytes())
+        elif token_count and is_hosted:
+            size = self.get_token_bytes(layers)
+            if token_count * size < len(data):
+                ends = np.frombuffer(ranges, KV_RANGE)["token_count"].cumsum().tolist()
+                parts = zip(ends, extents[:, 2].tolist(), strict=True)
+                data = b"".join([data[(end - count) * size : end * size] for end, count in parts])
+            self._storage.write_kv(extents, data, layers)
+            table.extend_blocks(layers, extents)
+
+    def _copy_tokens(self, source: int, target: BlockHeader, token_limit: int) -> None:
+        pages = self.table.pages
+        token_counts = np.minimum(pages.valid_lengths[:, source], max(token_limit, 0))
+        is_absent = pages.absent_lengths[:, source] > 0
+        is_empty = pages.valid_lengths[:, target.block] == 0
+        token_counts[is_absent & ~is_empty] = 0  # Only a page's leading tokens can be absent.
+        hosted_layers, layers = self.table.hosted_layers, range(0)
+        counts = (n * (layer in hosted_layers) for layer, n in enumerate(token_counts.tolist()))
+        for token_count, run in groupby(counts):
+            layers = range(layers.stop, layers.stop + len(list(run)))
+            if token_count:
+                data = self._storage.read_kv(np.array([(source, 0, token_count)], np.int32), layers)
+                kv_range = target.block, target.generation, 0, token_count
+                self._append_tokens(layers, pack_records([kv_range], KV_RANGE), data)
+        pages.share_slots(np.flatnonzero(is_absent & is_empty), source, target.block)
 
     def _add_pins(self, plan: StepPlan, amount: int) -> None:
         block_rules.add_pins(self.table.blocks, plan.read_blocks, amount)
@@ -235,24 +299,13 @@ class KvCache:
     def _is_pinned(self, block: int) -> bool:
         return self.table.is_in_range(block) and self.table.blocks[block]["pin_count"] > 0
 
-    def _split_block(self) -> Iterator[tuple[int, int]]:
-        """Yield the offset and the token count of each chunk of a block."""
-        block_size, chunk_size = self.layout.block_size, self.count_tokens(CHUNK_BYTES)
-        for offset in range(0, block_size, chunk_size):
-            yield offset, min(chunk_size, block_size - offset)
-
-    def _apply_checksum(self, actual: SealedBlock) -> None:
-        block, seals = actual.header.block, self.table.seals
-        if block in seals.pending_blocks:
-            seals.seal_block(actual)
-        elif actual.checksum != seals.sealed_blocks[block].checksum:
-            logger.warning("dropping KV block %d: it is damaged in memory", block)
-            # The drop cannot wait for the steps that read the block. It changes no pinned data.
-            self._drop_block(block)
-            for plan in self._plans:
-                if block in plan.read_blocks:
-                    plan.damaged_blocks.append(block)
-            raise BlockUnavailableError
+    def _drop_damaged_block(self, block: int) -> None:
+        logger.warning("dropping KV block %d: it is damaged in memory", block)
+        # The drop cannot wait for the steps that read the block. It changes no pinned data.
+        self._drop_block(block)
+        for plan in self._plans:
+            if block in plan.read_blocks:
+                plan.damaged_blocks.append(block)
 
     def _record_drop(self, block: int, generation: int) -> None:
         if self.is_restoring and self.table.is_in_range(block):
@@ -262,4 +315,4 @@ class KvCache:
     def _drop_block(self, block: int) -> None:
         self._record_drop(block, self.table.get_generation(block))
         self.table.clear_block(block)
-        self._unerased_ends[block] = self.layout.block_size
+        self._unerased_layers[block] = list(self.table.hosted_layers)

@@ -22,6 +22,7 @@ class StepRejectedError(Exception):
 
 @dataclass(slots=True, eq=False)
 class StepPlan:
+    layers: range
     batch: Batch
     new_headers: dict[int, BlockHeader]  # Of the blocks that the step resets.
     new_extents: Indices  # The positions that become valid.
@@ -29,7 +30,9 @@ class StepPlan:
     damaged_blocks: list[int]  # Found while the step was submitted.
 
 
-def plan_step(table: BlockTable, step: Step, sampling: Sequence[bytes] = ()) -> StepPlan:
+def plan_step(
+    table: BlockTable, step: Step, layers: range, sampling: Sequence[bytes] = ()
+) -> StepPlan:
     """Return the plan or raise `StepRejectedError`. No block changes in either case."""
     blocks, segments, block_size = table.blocks, step.segments, table.block_size
     row_count = block_rules.count_segment_rows(segments, table.block_count, block_size)
@@ -41,11 +44,12 @@ def plan_step(table: BlockTable, step: Step, sampling: Sequence[bytes] = ()) -> 
     new_headers = _select_new_headers(table, step) if step.headers else {}
     previous_states = table.preview_headers(new_headers)
     try:
-        failures, new_extents = block_rules.check_segments(blocks, segments, block_size)
+        lengths = table.get_lengths(layers)
+        failures, new_extents = block_rules.check_segments(blocks, lengths, segments, block_size)
         if not failures:
             indices = block_rules.index_rows(blocks, segments, block_size, new_extents)
             batch = Batch(step.inputs, *indices[:5], sampling)
-            return StepPlan(batch, new_headers, new_extents, indices[5], [])
+            return StepPlan(layers, batch, new_headers, new_extents, indices[5], [])
     finally:
         table.restore_states(previous_states)
     block, failure, expected = failures[0]

@@ -1,4 +1,4 @@
-"""Catch-up: pulls missing KV from another copy of the shard, paced.
+"""Catch-up: pulls the missing KV of layer ranges from other replicas, paced.
 
 Only the source knows how long a block is. So a read names several blocks and a token limit, and
 concurrent reads name different blocks. A reply shares the connection of the source's live stream,
@@ -6,6 +6,7 @@ so the stream continues a finished block without a gap.
 """
 
 import itertools
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -29,23 +30,30 @@ class _OpenRead(NamedTuple):
     keys: list[_BlockKey]
 
 
-class KvFetcher:
-    def __init__(self, effects: Effects, cache: KvCache) -> None:
-        self.source: Member | None = None
+class _RangeFetcher:
+    """Fetches one range of layers from one source."""
+
+    def __init__(
+        self,
+        effects: Effects,
+        cache: KvCache,
+        source: Member,
+        layers: range,
+        read_ids: Iterator[int],
+    ) -> None:
         self._effects = effects
         self._cache = cache
+        self._source = source
+        self._layers = layers
         self._pacer = BulkPacer()
         # The tokens received per block, which exceed its valid length while a write is deferred.
         self._queue: dict[_BlockKey, int] = {}
         self._reads: dict[int, _OpenRead] = {}
-        self._read_ids = itertools.count(1)
+        self._read_ids = read_ids
         self._range_limit = MIN_READ_RANGES
 
-    def replace_queue(self, source: Member | None, blocks: list[_BlockKey], now: float) -> None:
-        if source != self.source:
-            self.source, self._pacer = source, BulkPacer()
-            self._reads.clear()
-        blocks = blocks[: self._cache.layout.block_count] if source else []
+    def replace_queue(self, blocks: list[_BlockKey], now: float) -> None:
+        blocks = blocks[: self._cache.layout.block_count]
         self._queue = dict.fromkeys(filter(self._is_incomplete, blocks), 0)
         self._send_reads(now)
 
@@ -75,18 +83,21 @@ class KvFetcher:
         return (
             table.is_in_range(block)
             and table.get_generation(block) <= generation <= MAX_GENERATION
-            and table.get_valid_length(block, generation) < table.block_size
+            and table.get_valid_length(self._layers, block, generation) < table.block_size
         )
 
     def _send_reads(self, now: float) -> None:
         while (
-            self.source
+            self._cache.congested_layers.isdisjoint(self._layers)
             and (keys := self._select_blocks())
             and (request := self._pacer.start_request(now))
         ):
             ranges = pack_records(map(self._get_missing_range, keys), KV_RANGE)
-            read = KvRead(next(self._read_ids), ranges, self._cache.count_tokens(request.size))
-            if not self._effects.send_to_peer(self.source.worker_id, read):
+            token_limit = self._cache.count_tokens(self._layers, request.size)
+            read = KvRead(
+                next(self._read_ids), (self._layers.start, self._layers.stop), ranges, token_limit
+            )
+            if not self._effects.send_to_peer(self._source.worker_id, read):
                 self._pacer.cancel_request(request)
                 return
             self._reads[read.read_id] = _OpenRead(request, keys)
@@ -98,5 +109,43 @@ class KvFetcher:
 
     def _get_missing_range(self, key: _BlockKey) -> tuple[int, ...]:
         table = self._cache.table
-        offset = max(table.get_valid_length(*key), self._queue[key])
+        offset = max(table.get_valid_length(self._layers, *key), self._queue[key])
         return *key, offset, table.block_size - offset
+
+
+class KvFetcher:
+    """The fetches of one KV pool, whose layer ranges are disjoint."""
+
+    def __init__(self, effects: Effects, cache: KvCache) -> None:
+        self._effects = effects
+        self._cache = cache
+        self._fetchers: dict[tuple[Member, range], _RangeFetcher] = {}
+        self._read_ids = itertools.count(1)
+
+    def replace_queue(
+        self, source: Member | None, layers: range, blocks: list[_BlockKey], now: float
+    ) -> None:
+        """End every other fetch of `layers`. Without a source, start none."""
+        self._fetchers = {
+            key: fetcher
+            for key, fetcher in self._fetchers.items()
+            if key == (source, layers) or set(layers).isdisjoint(key[1])
+        }
+        if source is None:
+            return
+        if (source, layers) not in self._fetchers:
+            self._fetchers[source, layers] = _RangeFetcher(
+                self._effects, self._cache, source, layers, self._read_ids
+            )
+        self._fetchers[source, layers].replace_queue(blocks, now)
+
+    def retain_sources(self, sources: Collection[Member]) -> None:
+        self._fetchers = {key: item for key, item in self._fetchers.items() if key[0] in sources}
+
+    def handle_reply(self, sender: Member, reply: KvReadReply, now: float) -> None:
+        if fetcher := self._fetchers.get((sender, range(*reply.payload.layers))):
+            fetcher.handle_reply(reply, now)
+
+    def handle_tick(self, now: float) -> None:
+        for fetcher in self._fetchers.values():
+            fetcher.handle_tick(now)

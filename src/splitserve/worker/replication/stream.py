@@ -6,12 +6,12 @@ backlog delays new steps; for a silent one it is discarded, and `FetchBlocks` re
 """
 
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 
 import numpy as np
 
 from splitserve.protocol.peer import KV_RANGE, KvAppend, KvPayload
-from splitserve.protocol.worker import Member, pack_records
+from splitserve.protocol.worker import KvTarget, Member, pack_records
 from splitserve.worker.interface import Effects
 from splitserve.worker.kv.cache import KvCache
 
@@ -28,9 +28,9 @@ class _ReplicaStream:
         self._effects = effects
         self._cache = cache
         self._worker_id = worker_id
-        self._backlog: deque[tuple[bytes, int]] = deque()  # Ranges and tokens per message.
-        self._backlog_tokens = 0
-        self._message_tokens = cache.count_tokens(ACK_INTERVAL_BYTES)
+        self.layer_ranges: list[range] = []  # The replica's layers, with adjacent ranges merged.
+        self._backlog: deque[tuple[range, bytes, int]] = deque()  # Layers, ranges and token count.
+        self._backlog_bytes = 0
         self._window_bytes = MIN_WINDOW_BYTES
         self._sent_offset = 0
         self._requested_offset = 0  # The last `ack_offset` sent.
@@ -39,12 +39,24 @@ class _ReplicaStream:
         self._waiting_since = 0.0  # For the next acknowledgement.
         self._recent_acks: deque[tuple[float, int]] = deque()  # Time and offset.
 
-    def append_ranges(self, ranges: bytes, token_count: int) -> None:
-        if token_count > self._message_tokens:
-            self._backlog += _split_ranges(ranges, self._message_tokens)
-        elif token_count:
-            self._backlog.append((ranges, token_count))
-        self._backlog_tokens += token_count
+    def add_layers(self, start: int, stop: int) -> None:
+        """Call it in ascending order."""
+        if self.layer_ranges and start <= self.layer_ranges[-1].stop:
+            previous = self.layer_ranges.pop()
+            start, stop = previous.start, max(stop, previous.stop)
+        self.layer_ranges.append(range(start, stop))
+
+    def append_ranges(self, computed_layers: range, ranges: bytes, token_count: int) -> None:
+        for hosted in self.layer_ranges:
+            start = max(hosted.start, computed_layers.start)
+            if not (layers := range(start, min(hosted.stop, computed_layers.stop))):
+                continue
+            token_limit = self._cache.count_tokens(layers, ACK_INTERVAL_BYTES)
+            if token_count > token_limit:
+                self._backlog += ((layers, *part) for part in _split_ranges(ranges, token_limit))
+            elif token_count:
+                self._backlog.append((layers, ranges, token_count))
+            self._backlog_bytes += token_count * self._cache.get_token_bytes(layers)
 
     def handle_ack(self, offset: int, now: float) -> None:
         if not self._acknowledged_offset < offset <= self._requested_offset:
@@ -62,11 +74,11 @@ class _ReplicaStream:
             self._discard_backlog()
         if min(silence_s, now - self._requested_at) > ACK_RETRY_S:
             # The request or its acknowledgement may have been lost with a connection.
-            empty_payload, _ = self._cache.read_payload(b"", 0)
+            empty_payload, _ = self._cache.read_payload(range(1), b"", 0)
             self._send_payload(empty_payload, now, requests_ack=True)
 
     def has_backpressure(self, now: float) -> bool:
-        is_backlog_long = self._backlog_tokens * self._cache.token_bytes > self._window_bytes
+        is_backlog_long = self._backlog_bytes > self._window_bytes
         return is_backlog_long and self._get_silence(now) <= BACKPRESSURE_TIMEOUT_S
 
     def _get_silence(self, now: float) -> float:
@@ -75,13 +87,13 @@ class _ReplicaStream:
 
     def _discard_backlog(self) -> None:
         self._backlog.clear()
-        self._backlog_tokens = 0
+        self._backlog_bytes = 0
 
     def send_backlog(self, now: float) -> None:
         while self._backlog and self._sent_offset - self._acknowledged_offset < self._window_bytes:
-            ranges, token_count = self._backlog.popleft()
-            self._backlog_tokens -= token_count
-            payload, _ = self._cache.read_payload(ranges, token_count)
+            layers, ranges, token_count = self._backlog.popleft()
+            self._backlog_bytes -= token_count * self._cache.get_token_bytes(layers)
+            payload, _ = self._cache.read_payload(layers, ranges, token_count)
             self._sent_offset += len(payload.data)
             requests_ack = self._sent_offset - self._requested_offset >= ACK_INTERVAL_BYTES
             self._send_payload(payload, now, requests_ack=requests_ack)
@@ -120,16 +132,21 @@ class KvStreamer:
         self._cache = cache
         self._streams: dict[Member, _ReplicaStream] = {}
 
-    def set_replicas(self, replicas: Iterable[Member]) -> None:
-        self._streams = {
-            replica: self._streams.get(replica)
-            or _ReplicaStream(self._effects, self._cache, replica.worker_id)
-            for replica in replicas
-        }
+    def set_replicas(self, targets: Iterable[KvTarget], peers: Mapping[int, Member]) -> None:
+        previous_streams, self._streams = self._streams, {}
+        for stream in previous_streams.values():
+            stream.layer_ranges.clear()
+        for target in sorted(targets, key=lambda target: target.layers):
+            if peer := peers.get(target.worker_id):
+                if peer not in self._streams:
+                    self._streams[peer] = previous_streams.get(peer) or _ReplicaStream(
+                        self._effects, self._cache, peer.worker_id
+                    )
+                self._streams[peer].add_layers(*target.layers)
 
-    def append_ranges(self, ranges: bytes, token_count: int) -> None:
+    def append_ranges(self, layers: range, ranges: bytes, token_count: int) -> None:
         for stream in self._streams.values():
-            stream.append_ranges(ranges, token_count)
+            stream.append_ranges(layers, ranges, token_count)
 
     def send_backlog(self, now: float) -> None:
         for stream in self._streams.values():

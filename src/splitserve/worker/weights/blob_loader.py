@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import logging
+import mmap
+from concurrent.futures import ThreadPoolExecutor
 from typing import NoReturn
 from weakref import WeakValueDictionary
 
@@ -10,6 +12,7 @@ from splitserve.protocol.worker import LoadBlob, ReadBlob
 from splitserve.rpc.connection import Connection
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.tensor.device import Device, DeviceError
+from splitserve.worker.disk import monitor as disk_monitor
 from splitserve.worker.interface import CommandError
 from splitserve.worker.weights.blob_downloader import BlobDownloader
 from splitserve.worker.weights.blob_store import BlobStore, has_digest
@@ -26,6 +29,7 @@ class BlobLoader:
         self.problem: str | None = None  # Set while a disk error keeps blobs out of the cache.
         self._uncached_blobs: dict[str, LoadBlob] = {}
         self._store = store
+        self._write_thread = ThreadPoolExecutor(1, "blob-writer")  # A hung disk holds only this.
         self._progress = asyncio.Event()
         self._downloader = BlobDownloader(endpoint, self._progress)
         self._downloads: dict[str, Download] = {}
@@ -82,10 +86,15 @@ class BlobLoader:
 
     async def _write_cache(self, blob: LoadBlob, data: bytes | memoryview) -> bool:
         """Return False after a disk error."""
+        timeout_s = 0 if self._store.disk.monitor.is_hung else disk_monitor.HANG_TIMEOUT_S
         try:
-            await asyncio.to_thread(self._store.store_blob, blob.digest, data)
+            async with asyncio.timeout(timeout_s):
+                await asyncio.wrap_future(
+                    self._write_thread.submit(self._store.store_blob, blob.digest, data)
+                )
         except OSError as error:
-            problem = f"weights are not cached until the disk works again: {error.strerror}"
+            cause = error.strerror or "timeout"
+            problem = f"weights are not cached until the disk works again: {cause}"
             if problem != self.problem:
                 logger.warning(problem)
             self.problem = problem
@@ -99,11 +108,11 @@ class BlobLoader:
         if not self._uncached_blobs:
             self.problem = None
 
-    async def _read_cache(self, blob: LoadBlob) -> bytes | None:
-        data = await asyncio.to_thread(self._store.load_blob, blob.digest)
-        if data is not None and len(data) != blob.size:
-            raise CommandError(f"size is {blob.size}, but the blob has {len(data)} bytes")
-        return data
+    async def _read_cache(self, blob: LoadBlob) -> memoryview | None:
+        if (size := self._store.get_size(blob.digest)) not in (None, blob.size):
+            raise CommandError(f"size is {blob.size}, but the blob has {size} bytes")
+        data = memoryview(mmap.mmap(-1, blob.size or 1, mmap.MAP_PRIVATE))[: blob.size]
+        return data if await self._store.read_blob(blob.digest, data) else None
 
 
 def _read_loaded_blob(device: Device, blob: LoadBlob) -> bytes | None:

@@ -18,7 +18,7 @@ class LoadedBlob:
 
 
 class WeightBuffers:
-    """One thread makes all changes, and removes a blob's record before its range changes.
+    """One thread at a time changes a buffer, and removes a blob's record before its range changes.
 
     So `verify_blobs` can run on another thread without a lock.
     """
@@ -32,9 +32,13 @@ class WeightBuffers:
             self._blobs.pop(handle, None)
         self._device.allocate_buffer(handle, size)
 
-    def free_buffer(self, handle: str) -> None:
+    def map_buffer(self, handle: str, size: int) -> memoryview:
         self._blobs.pop(handle, None)
-        self._device.free_buffer(handle)
+        return self._device.map_buffer(handle, size)
+
+    def free_buffer(self, handle: str, *, is_recycled: bool = False) -> None:
+        self._blobs.pop(handle, None)
+        self._device.free_buffer(handle, is_recycled=is_recycled)
 
     def write_buffer(self, handle: str, offset: int, data: bytes | memoryview) -> None:
         if data and (blobs := self._blobs.get(handle)):
@@ -44,7 +48,10 @@ class WeightBuffers:
 
     def write_blob(self, handle: str, offset: int, data: bytes | memoryview, digest: str) -> None:
         self.write_buffer(handle, offset, data)
-        blob = LoadedBlob(handle, offset, offset + len(data), digest)
+        self.record_blob(handle, offset, len(data), digest)
+
+    def record_blob(self, handle: str, offset: int, size: int, digest: str) -> None:
+        blob = LoadedBlob(handle, offset, offset + size, digest)
         self._blobs[handle] = (*self._blobs.get(handle, ()), blob)
 
     def verify_blobs(self) -> Iterator[None]:

@@ -1,0 +1,204 @@
+"""Moves the KV of one pool between memory and the block file.
+
+A loaded layer has all its pages in memory. Any other hosted layer is sparse: it keeps in memory
+only its tail, the pages that are still growing or not yet stored. A page that cannot be read is
+lost, which the coordinator sees as a lower valid length.
+"""
+
+import asyncio
+from collections.abc import Collection
+
+import numpy as np
+from xxhash import xxh3_64_intdigest
+
+from splitserve.tensor.device import Blocks, Device, KvRegion
+from splitserve.worker.block_store.file import BlockFile
+from splitserve.worker.block_store.image_reader import ImageReader
+from splitserve.worker.disk.reader import JOB_BYTES, DiskReader
+from splitserve.worker.kv.cache import KvCache
+
+# Above this share of `tail_block_count`, the oldest partial pages go to disk and fetches pause.
+TAIL_WATERMARK = 7 / 8
+MAX_JOINED_PAGES = 32  # Per iteration of the event loop.
+
+
+class Pager:
+    """Call its methods on the event loop."""
+
+    def __init__(self, cache: KvCache, device: Device, disk: DiskReader) -> None:
+        self.cache = cache
+        self.file: BlockFile | None = None  # While it is None, no page is stored or absent.
+        self.loaded_layers: set[int] = set()
+        # By block: whether its pages are on their way to the file, and whether they are due now.
+        self.is_writing = np.zeros(cache.layout.block_count, np.bool_)
+        self.is_write_due = np.zeros(cache.layout.block_count, np.bool_)
+        self._device = device
+        self._disk = disk
+        self._pages = cache.table.pages
+        self._watermark = int(TAIL_WATERMARK * cache.layout.tail_block_count)
+
+    def detach_file(self) -> None:
+        self.file = None
+        self._pages.stored_lengths[:] = self.is_writing[:] = 0
+        for layer in range(self.cache.layout.layer_count):
+            self._lose_pages(layer, self._pages.list_absent_blocks(layer))
+
+    # Whole layers
+
+    async def load_layer(self, layer: int) -> None:
+        pages = self._pages
+        blocks = self._list_stored_blocks(layer)
+        region = await self._allocate_region(blocks, is_sparse=False)
+        checksums = pages.slot_checksums[layer, blocks]
+        if not await self._read_pages(layer, blocks, region.view):
+            # A read that failed may still write to the region.
+            blocks, checksums = blocks[:0], checksums[:0]
+            region = await self._allocate_region(blocks, is_sparse=False)
+        await self.join_split_pages(layer)
+
+        # Blocks may have changed during the reads, so only the pages that still match count.
+        is_absent = pages.absent_lengths[layer, blocks] > 0
+        is_current = is_absent & (pages.slot_checksums[layer, blocks] == checksums)
+        self._device.replace_kv_region(layer, region, pages.list_resident_blocks(layer))
+        pages.absent_lengths[layer, blocks[is_current]] = 0
+        self._lose_pages(layer, pages.list_absent_blocks(layer))
+        for block in blocks[~is_current].tolist():
+            self._device.erase_kv_page(layer, block, int(pages.valid_lengths[layer, block]))
+        self.loaded_layers.add(layer)
+
+    async def evict_layer(self, layer: int) -> None:
+        """Make a loaded layer sparse, without I/O. No step may be using it."""
+        blocks = self._pages.list_resident_blocks(layer)
+        tail_blocks = np.setdiff1d(
+            blocks, self._select_released_blocks(layer, blocks), assume_unique=True
+        )
+        region = await self._allocate_region(tail_blocks, is_sparse=True)
+        blocks = self._pages.list_resident_blocks(layer)
+        self._make_absent(layer, self._select_released_blocks(layer, blocks))
+        self._device.replace_kv_region(layer, region, self._pages.list_resident_blocks(layer))
+        self.loaded_layers.remove(layer)
+
+    def remove_layer(self, layer: int) -> None:
+        self._device.remove_kv_layer(layer)
+        self.loaded_layers.discard(layer)
+
+    # Sparse layers
+
+    def trim_tails(self, layers: Collection[int]) -> None:
+        """Release the pages that `layers`, which are sparse, must not or need not keep."""
+        self.cache.congested_layers.clear()
+        for layer in layers:
+            blocks = self._pages.list_resident_blocks(layer)
+            if len(blocks) <= self._watermark:
+                continue
+            released_blocks = self._select_released_blocks(layer, blocks)
+            self._make_absent(layer, released_blocks)
+            for block in released_blocks.tolist():
+                self._device.erase_kv_page(layer, block, 0)
+            if len(blocks) - len(released_blocks) > self._watermark:
+                self.cache.congested_layers.add(layer)
+
+    async def join_split_pages(self, layer: int) -> None:
+        """Read the absent tokens of each page that has grown, or is the copy of an absent page."""
+        pages, page_limit = self._pages, max(JOB_BYTES // self.cache.layout.page_bytes, 1)
+        while len(blocks := pages.list_split_blocks(layer)[: min(page_limit, MAX_JOINED_PAGES)]):
+            slots, checksums = pages.slots[layer, blocks], pages.slot_checksums[layer, blocks]
+            contents = await self._read_slots(layer, slots.tolist())
+            for block, checksum, data in zip(
+                blocks.tolist(), checksums.tolist(), contents, strict=True
+            ):
+                absent_length = int(pages.absent_lengths[layer, block])
+                if not absent_length or int(pages.slot_checksums[layer, block]) != checksum:
+                    continue
+                if xxh3_64_intdigest(data) == checksum:
+                    self._device.write_kv_page(layer, block, data, absent_length)
+                    pages.absent_lengths[layer, block] = 0
+                    continue
+                if data and pages.slots[layer, block] == block:  # A copy's source may be erased.
+                    self._record_damage()
+                self._lose_pages(layer, np.array([block]))
+
+    async def verify_pages(self, layer: int, blocks: range, scratch: memoryview) -> None:
+        """Read the absent pages of `blocks`, so that damage is found before they are needed."""
+        stored_blocks = self._list_stored_blocks(layer)
+        selected = stored_blocks[(blocks.start <= stored_blocks) & (stored_blocks < blocks.stop)]
+        await self._read_pages(layer, selected, scratch, blocks.start)
+
+    def _list_stored_blocks(self, layer: int) -> Blocks:
+        """Return the blocks whose pages are whole in their slots, and not in memory."""
+        blocks = self._pages.list_absent_blocks(layer)
+        return np.setdiff1d(blocks, self._pages.list_split_blocks(layer), assume_unique=True)
+
+    def _select_released_blocks(self, layer: int, resident_blocks: Blocks) -> Blocks:
+        """Choose the pages that leave memory now, and have those written that should follow."""
+        pages, layout = self._pages, self.cache.layout
+        is_partial = pages.valid_lengths[layer, resident_blocks] < layout.block_size
+        # Full pages first, then the least recently changed.
+        ages = self.cache.table.changed_at[resident_blocks] * is_partial
+        blocks = resident_blocks[np.argsort(ages, kind="stable")]
+        kept_count = min(int(is_partial.sum()), self._watermark)
+        candidates = blocks[: len(blocks) - kept_count]
+        is_dirty = pages.valid_lengths[layer, candidates] > pages.stored_lengths[layer, candidates]
+        self.is_write_due[candidates[is_dirty]] = True
+        is_dirty |= self.is_writing[candidates]
+        excess_count = max(kept_count + int(is_dirty.sum()) - layout.tail_block_count, 0)
+        return np.append(candidates[~is_dirty], candidates[is_dirty][:excess_count])
+
+    def _make_absent(self, layer: int, blocks: Blocks) -> None:
+        """Keep only the stored tokens of the pages."""
+        pages = self._pages
+        stored_lengths = pages.stored_lengths[layer, blocks]
+        truncated_blocks = blocks[pages.valid_lengths[layer, blocks] > stored_lengths]
+        pages.valid_lengths[layer, blocks] = pages.absent_lengths[layer, blocks] = stored_lengths
+        if len(truncated_blocks):
+            pages.sealed_checksums[layer, truncated_blocks] = 0
+            self.cache.table.mark_changed(truncated_blocks)
+
+    def _lose_pages(self, layer: int, blocks: Blocks) -> None:
+        if len(blocks):
+            pages = self._pages
+            is_split = pages.valid_lengths[layer, blocks] > pages.absent_lengths[layer, blocks]
+            for block in blocks[is_split].tolist():
+                self._device.erase_kv_page(layer, block, 0)
+            pages.clear_pages(layer, blocks)
+            self.cache.table.mark_changed(blocks)
+
+    def _record_damage(self) -> None:
+        self._disk.monitor.record_problem("KV on the disk was damaged, and has been discarded")
+
+    def _record_read_error(self, error: OSError) -> None:
+        cause = error.strerror or "timeout"
+        self._disk.monitor.record_problem(f"KV on the disk could not be read: {cause}")
+
+    async def _allocate_region(self, blocks: Blocks, *, is_sparse: bool) -> KvRegion:
+        return await asyncio.to_thread(self._device.allocate_kv_region, blocks, is_sparse=is_sparse)
+
+    async def _read_pages(
+        self, layer: int, blocks: Blocks, target: memoryview, first_block: int = 0
+    ) -> bool:
+        """Read absent pages, and lose those that are damaged. Return False after a disk error."""
+        if self.file is None or not len(blocks):
+            return not len(blocks)
+        pages, is_readable = self._pages, True
+        checksums = pages.slot_checksums[layer].copy()
+        reader = ImageReader(self._disk, self.file, layer, target, first_block)
+        try:
+            failed = await reader.read_pages(blocks, checksums[blocks])
+        except OSError as error:
+            self._record_read_error(error)
+            failed, is_readable = blocks, False
+        failed = np.intersect1d(failed, self._list_stored_blocks(layer))  # Others have changed.
+        failed = failed[pages.slot_checksums[layer, failed] == checksums[failed]]
+        if len(failed) and is_readable:
+            self._record_damage()
+        self._lose_pages(layer, failed)
+        return is_readable
+
+    async def _read_slots(self, layer: int, slots: list[int]) -> list[bytes]:
+        """Return unverified pages, which are empty after a disk error."""
+        if file := self.file:
+            try:
+                return (await self._disk.run_jobs([lambda: file.read_slots(layer, slots)]))[0]
+            except OSError as error:
+                self._record_read_error(error)
+        return [b""] * len(slots)

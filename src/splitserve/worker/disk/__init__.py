@@ -1,0 +1,1 @@
+"""Access to the disk that holds a worker's directory."""

@@ -1,0 +1,76 @@
+"""Concurrent reads from files straight into memory, past the page cache."""
+
+import asyncio
+import contextlib
+import errno
+import fcntl
+import os
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+from splitserve.errors import get_first_error
+from splitserve.worker.disk import monitor as disk_monitor
+from splitserve.worker.disk.monitor import DiskMonitor
+
+# The product is what an urgent load may have to wait for. See journal/layer-storage.md.
+THREAD_COUNT = 4
+JOB_BYTES = 2 * 2**20
+ALIGNMENT = 4096  # Of a direct read's offset, size and address.
+
+_Result = TypeVar("_Result")
+
+
+class DiskReader:
+    def __init__(self, monitor: DiskMonitor) -> None:
+        self.monitor = monitor
+        self._threads = ThreadPoolExecutor(THREAD_COUNT, "disk")
+        # With one more job ready for each thread, none waits for the event loop.
+        self._job_slots = asyncio.Semaphore(2 * THREAD_COUNT)
+
+    async def run_jobs(self, jobs: Iterable[Callable[[], _Result]]) -> list[_Result]:
+        """Run blocking jobs on the disk's threads, and return their results in any order.
+
+        After an `OSError` or a cancellation, jobs may still be writing to their targets.
+        """
+        remaining, results = iter(jobs), []
+
+        async def run_remaining() -> None:
+            for job in remaining:
+                async with self._job_slots, asyncio.timeout(disk_monitor.HANG_TIMEOUT_S):
+                    if self.monitor.is_hung:
+                        raise OSError(errno.ETIMEDOUT, self.monitor.problem)
+                    results.append(await asyncio.wrap_future(self._threads.submit(job)))
+
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                for _ in range(2 * THREAD_COUNT):
+                    tasks.create_task(run_remaining())
+        except ExceptionGroup as errors:
+            raise get_first_error(errors) from None
+        return results
+
+    def read_extents(self, path: Path, extents: Sequence[tuple[int, memoryview]]) -> None:
+        """Fill each target from its offset. Both must be aligned. Call it from a job.
+
+        A target keeps its contents where the file has ended.
+        """
+        with self.monitor.track_read(sum(len(target) for _, target in extents)):
+            descriptor = os.open(path, os.O_RDONLY)
+            try:
+                self._set_direct(descriptor)
+                for offset, target in extents:
+                    aligned_size = len(target) - len(target) % ALIGNMENT
+                    os.preadv(descriptor, [target[:aligned_size]], offset)
+                    if aligned_size < len(target):
+                        fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
+                        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)
+                        os.preadv(descriptor, [target[aligned_size:]], offset + aligned_size)
+            finally:
+                os.close(descriptor)
+
+    def _set_direct(self, descriptor: int) -> None:
+        if not self.monitor.uses_page_cache:
+            with contextlib.suppress(OSError):  # Some file systems have no direct I/O.
+                fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)

@@ -1,0 +1,1 @@
+"""The layers that a worker hosts, and their moves between memory and disk."""

@@ -1,0 +1,79 @@
+"""A worker's weights and KV, in memory and on disk, across the replacements of its KV pool."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import NamedTuple
+
+from splitserve.rpc.connection import Connection
+from splitserve.rpc.endpoint import Endpoint
+from splitserve.tensor.device import Device
+from splitserve.worker.block_store.file import BlockDirectory
+from splitserve.worker.block_store.store import BlockStore
+from splitserve.worker.disk.monitor import DiskMonitor
+from splitserve.worker.disk.reader import DiskReader
+from splitserve.worker.disk.throttle import DiskThrottle
+from splitserve.worker.execution.device_thread import GraphRunner
+from splitserve.worker.kv.cache import KvCache
+from splitserve.worker.layers.assignment import LayerSet
+from splitserve.worker.layers.loader import LayerLoader
+from splitserve.worker.layers.weights import LayerWeights
+from splitserve.worker.lease import ClusterLease
+from splitserve.worker.weights.blob_loader import BlobLoader
+from splitserve.worker.weights.blob_store import BlobStore
+from splitserve.worker.weights.buffers import WeightBuffers
+
+
+class WorkerDirectory(NamedTuple):
+    monitor: DiskMonitor
+    blobs: BlobStore
+    blocks: BlockStore
+    lease: ClusterLease
+
+
+def open_directory(
+    path: Path, cache_size: int, *, stores_kv: bool = True, disk_rates_path: Path | None = None
+) -> WorkerDirectory:
+    """Raises `UserError` if `path` is unusable."""
+    monitor = DiskMonitor(DiskThrottle(disk_rates_path) if disk_rates_path else None)
+    return WorkerDirectory(
+        monitor,
+        BlobStore(path, cache_size, DiskReader(monitor)),
+        BlockStore(BlockDirectory(path, monitor), is_enabled=stores_kv),
+        ClusterLease(path),
+    )
+
+
+class Storage:
+    def __init__(
+        self,
+        device: Device,
+        runner: GraphRunner,
+        directory: WorkerDirectory,
+        endpoint: Endpoint,
+        get_coordinator: Callable[[], Connection | None],
+    ) -> None:
+        self.directory = directory
+        self.buffers = WeightBuffers(device)
+        self.blob_loader = BlobLoader(directory.blobs, endpoint)
+        self.layer_loader: LayerLoader | None = None
+        self._device = device
+        self._runner = runner
+        self._weights = LayerWeights(
+            self.buffers, directory.blobs, self.blob_loader, get_coordinator
+        )
+
+    @property
+    def problem(self) -> str | None:
+        parts = self.directory.blocks, self.blob_loader, self.directory.monitor, self.layer_loader
+        return next(filter(None, (part.problem for part in parts if part)), None)
+
+    def attach_pool(self, layers: LayerSet, cache: KvCache) -> None:
+        stores = self.directory.blobs, self.directory.blocks
+        self.layer_loader = LayerLoader(
+            layers, cache, self._device, self._runner, self._weights, *stores
+        )
+
+    def detach_pool(self) -> None:
+        if self.layer_loader:
+            self.layer_loader.close()
+            self.layer_loader = None
