@@ -77,9 +77,12 @@ class Group:
         return is_serving and not self.get_status(replica).has_exclusive_kv
 
     def is_covered(self, replica: Replica) -> bool:
-        """Return whether each of its shards has a member that is in sync."""
+        """Return whether each of its shards has another member that is in sync."""
         holders = map(self.list_shard_replicas, replica.assignment.shards)
-        return all(any(map(self.is_in_sync, replicas)) for replicas in holders)
+        return all(
+            any(self.is_in_sync(other) for other in replicas if other is not replica)
+            for replicas in holders
+        )
 
     def list_partners(self, slot: Slot, assignment: Assignment) -> list[Replica]:
         """Return the members in other slots that back up, or are backed up by, this one."""
