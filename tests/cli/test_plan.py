@@ -1,3 +1,4 @@
+import re
 from pathlib import Path
 
 import pytest
@@ -55,3 +56,26 @@ def test_example_cluster_holds_200_sessions():
 def test_invalid_plan_is_refused(argument, message):
     with pytest.raises(UserError, match=message):
         run_plan(*LLAMA_70B, argument)
+
+
+ROVERLAKE = ("--model=synthetic:roverlake", "--memory=655.36MiB", "--link-speed=40Mbps")
+
+
+def test_six_workers_form_a_ring_and_a_seventh_shortens_the_stall():
+    output = run_plan(*ROVERLAKE, "--workers=6", "--sessions=200", "--disk-speed=80MB/s")
+    assert "168 fit" in output
+    assert "about 3.4 s after a worker fails" in output  # Six layers of 42 MB, and the rerouting.
+    assert "7 workers per group would hold 200 sessions, and stall for about 1.4 s" in output
+    assert "130.1 GB per day" in output  # 3,360 tokens/s of 16 B in each of 28 layers.
+
+
+def test_stall_beyond_the_promise_is_named():
+    assert "exceeds 10 s" in run_plan(*ROVERLAKE, "--workers=6", "--disk-speed=20MB")
+
+
+@pytest.mark.parametrize("sizes", ["16GB,48GB,16GB,16GB,16GB,16GB," * 2, "16GB,48GB," * 3])
+def test_memory_advice_for_unequal_workers_is_the_least_that_suffices(sizes):
+    flags = (LLAMA_70B[0], f"--workers={sizes.count(',')}", "--weight-size=40GB", "--sessions=200")
+    advice = int(re.search(r"--memory (\d+)GB", run_plan(*flags, f"--memory={sizes[:-1]}"))[1])
+    assert "shortfall" not in run_plan(*flags, f"--memory={advice}GB")
+    assert "shortfall" in run_plan(*flags, f"--memory={advice - 2}GB")

@@ -86,3 +86,14 @@ def test_reservation_admits_its_node_but_not_another_launcher(monkeypatch):
         monkeypatch.setattr(ports, "_PORT_RANGE", range(port, port + 1))
         with pytest.raises(UserError, match="no free port"):
             PortReservations().reserve_free_port()
+
+
+@pytest.mark.parametrize(("workers", "shards"), [(6, 6), (7, 7), (12, 6)])
+def test_workers_sets_the_size_of_each_group(workers, shards):
+    settings = resolve_settings(ClusterOptions(workers=workers, groups=2, spares=1))
+    assert (settings.worker_count, settings.shards) == (2 * workers + 1, shards)
+
+
+def test_too_few_workers_for_two_replicas_are_refused():
+    with pytest.raises(UserError, match="only --replicas 1 can share workers"):
+        resolve_settings(ClusterOptions(workers=8, shards=6, replicas=2))

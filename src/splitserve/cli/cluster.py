@@ -12,11 +12,17 @@ from typing import Annotated
 import typer
 from typer import Argument, Option
 
-from splitserve.cli.coordinator import REPLICATION_OPTION, FixedDeadlineOption
+from splitserve.cli.coordinator import (
+    BACKUP_LAYOUT_OPTION,
+    REPLICATION_OPTION,
+    FixedDeadlineOption,
+    WorkersOption,
+)
 from splitserve.cli.options import AliasOption, ChatTemplateFileOption, parse_size, run_node
 from splitserve.cluster.faults import Action, inject_fault
 from splitserve.errors import UserError
 from splitserve.placement.replication import Replication
+from splitserve.placement.topology import BackupLayout
 from splitserve.tokenlog.store_kind import StoreKind
 
 app = typer.Typer(help="Run a cluster on this machine and inject faults.", no_args_is_help=True)
@@ -37,6 +43,8 @@ def run_cluster(
     replicas: Annotated[
         int | None, Option(min=0, help="Extra copies per shard. Default: 1.")
     ] = None,
+    workers: WorkersOption = None,
+    backup_layout: Annotated[BackupLayout | None, BACKUP_LAYOUT_OPTION] = None,
     groups: Annotated[int | None, Option(min=1, help="Replica groups. Default: 1.")] = None,
     spares: Annotated[int | None, Option(min=0, help="Spare workers. Default: 0.")] = None,
     port: Annotated[
@@ -83,6 +91,8 @@ def run_cluster(
         model=model,
         shards=shards,
         replicas=replicas,
+        workers=workers,
+        backup_layout=backup_layout,
         groups=groups,
         spares=spares,
         port=port,

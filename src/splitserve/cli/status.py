@@ -3,11 +3,13 @@
 import contextlib
 import json
 import time
+from collections import defaultdict
 from typing import TYPE_CHECKING, Annotated, Any, NoReturn
 
 import typer
 from rich import box
 from rich.console import Console, Group
+from rich.filesize import decimal as format_size
 from rich.live import Live
 from rich.table import Table
 from rich.text import Text
@@ -15,6 +17,8 @@ from rich.text import Text
 from splitserve.cli.gateway_client import DEFAULT_URL, DirectoryOption, open_client
 from splitserve.cli.options import ApiKeyOption, UrlOption
 from splitserve.errors import UserError
+from splitserve.placement.layout import format_ranges
+from splitserve.placement.ring import MAX_STALL_S
 
 if TYPE_CHECKING:
     from splitserve.client import Client
@@ -54,7 +58,7 @@ def show_status(
             with contextlib.suppress(KeyboardInterrupt):
                 _watch_cluster(client, console)
         else:
-            console.print(_build_report(status, client.get_activity()["recovery"]))
+            console.print(_build_report(status, client.get_activity()))
 
 
 def _watch_cluster(client: "Client", console: Console) -> NoReturn:
@@ -74,7 +78,7 @@ def _watch_cluster(client: "Client", console: Console) -> NoReturn:
                     last_event_time = event["time"]
                     _print_event(console, event["time"], event["severity"], event["message"])
                 notice = activity["recovery"]
-                live.update(_build_report(status, notice), refresh=True)
+                live.update(_build_report(status, activity), refresh=True)
             if notice is None or console.is_terminal:
                 last_notice = None
             elif notice != last_notice and time.monotonic() >= next_notice_time:
@@ -88,8 +92,8 @@ def _print_event(console: Console, unix_time: float, severity: str, message: str
     console.print(f"{timestamp} {message}", style=_SEVERITY_STYLES[severity], soft_wrap=True)
 
 
-def _build_report(status: dict[str, Any], recovery: str | None) -> Group:
-    summary = _build_summary(status, recovery)
+def _build_report(status: dict[str, Any], activity: dict[str, Any]) -> Group:
+    summary = _build_summary(status, activity)
     return Group(summary, _build_worker_table(status)) if status["workers"] else Group(summary)
 
 
@@ -97,13 +101,20 @@ def _format_state(state: str) -> Text:
     return Text(state, _STATE_STYLES.get(state, "yellow"))
 
 
-def _build_summary(status: dict[str, Any], recovery: str | None) -> Table:
+def _build_summary(status: dict[str, Any], activity: dict[str, Any]) -> Table:
     table = Table.grid(padding=(0, 2))
     table.add_row("State", _format_state(status["state"]))
     if status["reason"]:
         table.add_row("Reason", status["reason"])
-    if recovery:
+    if recovery := activity["recovery"]:
         table.add_row("Recovery", recovery)
+    if stall_s := activity["gauges"].get("expected_stall_seconds"):
+        excess = f", which exceeds {MAX_STALL_S:.0f} s" if stall_s > MAX_STALL_S else ""
+        table.add_row("Stall", f"about {stall_s:.1f} s if a worker fails{excess}")
+    if daily_bytes := activity["gauges"].get("disk_write_bytes_per_day"):
+        table.add_row(
+            "Disk writes", f"{format_size(int(daily_bytes))} per day on the busiest worker"
+        )
     table.add_row("Model", status["model"])
     table.add_row("Coordinator", status["coordinator"] or "none")
     table.add_row("Log leader", status["log_leader"] or "none")
@@ -119,14 +130,28 @@ def _build_worker_table(status: dict[str, Any]) -> Table:
     caption = None if status["coordinator"] else "Last known values"
     table = Table(*columns, box=box.SIMPLE_HEAD, caption=caption, collapse_padding=True)
     workers = {worker["name"]: worker for worker in status["workers"]}
-    for shard in status["shards"]:
-        start, end = shard["layers"]
-        for name in shard["workers"]:
-            cells = _format_worker(workers.pop(name)) if name in workers else [name]
-            table.add_row(str(shard["group"]), f"{start}-{end - 1}", *cells)
+    for (group, name), layers in _describe_layers(status["shards"]).items():
+        cells = _format_worker(workers.pop(name)) if name in workers else [name]
+        table.add_row(str(group), layers, *cells)
     for worker in workers.values():
         table.add_row("", "", *_format_worker(worker))
     return table
+
+
+def _describe_layers(shards: list[dict[str, Any]]) -> dict[tuple[int, str], str]:
+    """Return the layers of each worker, by group and name. A ring's backups are in brackets."""
+    entries = defaultdict(list)
+    for shard in shards:
+        for index, name in enumerate(shard["workers"]):
+            entries[shard["group"], name].append((index, range(*shard["layers"])))
+    texts = {}
+    for key, ranges in entries.items():
+        served = format_ranges(layer for index, layers in ranges if not index for layer in layers)
+        backups = format_ranges(layer for index, layers in ranges if index for layer in layers)
+        texts[key] = (
+            f"{served} ({backups})".strip() if backups and ranges[1:] else served or backups
+        )
+    return texts
 
 
 def _format_worker(worker: dict[str, Any]) -> list[str | Text]:

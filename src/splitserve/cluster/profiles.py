@@ -20,6 +20,7 @@ class Profile:
     step_time: str | None = None  # BASE_MS,ROW_MS,CONTEXT_MS per layer.
     link_bits_per_second: int | None = None
     pipeline_depth: int | None = None
+    session_count: int | None = None  # Per group. It sizes the KV pool of a ring.
 
 
 # A 70B model on workers with 16 GiB and 1 Gbit/s. Sizes and rates are divided by 25, times are
@@ -28,6 +29,7 @@ _ROVERLAKE = Profile(
     model="synthetic:roverlake",
     worker_memory=16 * 2**30 // 25,
     thread_count=2,
+    session_count=200,
     step_time="0.225,0.004,0.002",
     link_bits_per_second=10**9 // 25,
 )
@@ -41,7 +43,7 @@ PROFILES = {
         pipeline_depth=2,  # Few, larger steps, so that two cores suffice.
     ),
     "roverlake": _ROVERLAKE,
-    "large-kv": replace(_ROVERLAKE, model="synthetic:large-kv"),
+    "large-kv": replace(_ROVERLAKE, model="synthetic:large-kv", session_count=20),
 }
 
 

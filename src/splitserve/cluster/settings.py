@@ -7,9 +7,12 @@ import msgspec
 from splitserve.cluster.profiles import PROFILES, derive_profile
 from splitserve.errors import UserError
 from splitserve.model.loader import load_model
-from splitserve.placement.topology import DEFAULT_CONTEXT_LENGTH
+from splitserve.placement.topology import (
+    DEFAULT_CONTEXT_LENGTH,
+    DEFAULT_SHARD_COUNT,
+    count_dedicated_shards,
+)
 
-_DEFAULT_SHARD_COUNT = 6
 _DEFAULT_PORT = 8080
 _SECRET_OPTIONS = ("api_key", "admin_key")
 _ADJUSTABLE_OPTIONS = (
@@ -31,6 +34,8 @@ class ClusterOptions(msgspec.Struct, frozen=True, kw_only=True):
     model: str | None = None
     shards: int | None = None
     replicas: int | None = None
+    workers: int | None = None
+    backup_layout: str | None = None
     groups: int | None = None
     spares: int | None = None
     port: int | None = None
@@ -73,6 +78,7 @@ class ClusterSettings(ClusterOptions, frozen=True, kw_only=True):
     step_time: str | None
     link_bits_per_second: int | None
     pipeline_depth: int | None
+    session_count: int | None = None
 
 
 def resolve_settings(options: ClusterOptions) -> ClusterSettings:
@@ -83,24 +89,38 @@ def resolve_settings(options: ClusterOptions) -> ClusterSettings:
     spec = _resolve_model_spec(options.model or profile.model)
     model = load_model(spec)
     layer_count = model.config.layer_count
-    shards = options.shards or min(_DEFAULT_SHARD_COUNT, layer_count)
+    shards = options.shards or min(DEFAULT_SHARD_COUNT, layer_count)
     if shards > layer_count:
         raise UserError(f"--shards {shards} exceeds the {layer_count} layers of {spec}")
     replicas = 1 if options.replicas is None else options.replicas
     groups, spares = options.groups or 1, options.spares or 0
-    worker_count = groups * (replicas + 1) * shards + spares
+    min_stage_count = shards
+    if options.workers:
+        dedicated = count_dedicated_shards(
+            options.workers, replicas + 1, options.shards, layer_count
+        )
+        shards = dedicated or options.workers  # A ring has a stage on each worker,
+        min_stage_count = dedicated or options.workers - 1  # and one less after a failure.
+        if dedicated and options.workers < dedicated * (replicas + 1):
+            raise UserError(
+                f"--workers is {options.workers}, but {dedicated} shards with --replicas "
+                f"{replicas} need {dedicated * (replicas + 1)}; only --replicas 1 can share workers"
+            )
+    worker_count = groups * (options.workers or (replicas + 1) * shards) + spares
     port = _DEFAULT_PORT if options.port is None else options.port
     if port + groups > 65535:
         raise UserError(f"--port {port} leaves too few ports for {groups + 1} gateways")
     context_length = options.ctx_size
     if not profile_name:
         context_length = context_length or min(model.config.context_length, DEFAULT_CONTEXT_LENGTH)
-        profile = derive_profile(spec, model, shards, worker_count, context_length)
+        profile = derive_profile(spec, model, min_stage_count, worker_count, context_length)
     return ClusterSettings(
         profile=profile_name,
         model=spec,
         shards=shards,
         replicas=replicas,
+        workers=options.workers,
+        backup_layout=options.backup_layout,
         groups=groups,
         spares=spares,
         port=port,
@@ -121,6 +141,7 @@ def resolve_settings(options: ClusterOptions) -> ClusterSettings:
         step_time=profile.step_time,
         link_bits_per_second=profile.link_bits_per_second,
         pipeline_depth=profile.pipeline_depth,
+        session_count=profile.session_count and groups * profile.session_count,
     )
 
 

@@ -9,7 +9,7 @@ from splitserve.errors import UserError
 from splitserve.placement.failure_domains import list_domains
 from splitserve.placement.layout import Assignment, Placement
 from splitserve.placement.resources import MAX_BLOCK_COUNT, ShardSize, WorkerSpec
-from splitserve.placement.ring import normalize_speeds, plan_ring
+from splitserve.placement.ring import normalize_rates, plan_ring
 from splitserve.placement.topology import Ring, Slot, Topology
 from splitserve.tensor.device import BLOCK_SIZE
 
@@ -69,7 +69,7 @@ def resize_ring_pool(placement: Placement, ring: Ring, block_count: int) -> Plac
 
 
 def _anonymize_workers(workers: Sequence[WorkerSpec]) -> tuple[WorkerSpec, ...]:
-    domains, speeds = list_domains(workers), normalize_speeds(workers)
+    domains, speeds = list_domains(workers), normalize_rates([worker.speed for worker in workers])
     return tuple(
         WorkerSpec(worker.memory_limit, "", str(domains.index(domain)), speed)
         for worker, domain, speed in zip(workers, domains, speeds, strict=True)

@@ -17,7 +17,7 @@ from splitserve.placement.topology import BackupLayout
 
 REROUTE_STALL_S = 0.2  # To detect a failure and repeat the lost steps.
 MAX_STALL_S = 10.0  # The promise for any one failure.
-SPEED_TOLERANCE = 1.3  # A smaller ratio to the median speed may be the noise of its measurement.
+RATE_TOLERANCE = 1.3  # A smaller ratio between two measured rates may be noise.
 
 
 def plan_ring(
@@ -61,10 +61,10 @@ def list_promotion_bytes(placement: Placement) -> list[int]:
     return [size - placement.get_tail_bytes(i) for i, size in enumerate(placement.required_bytes)]
 
 
-def normalize_speeds(workers: Sequence[WorkerSpec]) -> list[float]:
-    median = statistics.median_high(worker.speed for worker in workers)
-    ratios = [worker.speed / median for worker in workers]
-    return [1.0 if 1 / SPEED_TOLERANCE < ratio < SPEED_TOLERANCE else ratio for ratio in ratios]
+def normalize_rates(rates: Sequence[float]) -> list[float]:
+    """Return each of the measured `rates` relative to their median."""
+    ratios = [rate / statistics.median_high(rates) for rate in rates]
+    return [1.0 if 1 / RATE_TOLERANCE < ratio < RATE_TOLERANCE else ratio for ratio in ratios]
 
 
 class _RingBuilder:
@@ -76,7 +76,7 @@ class _RingBuilder:
         self._placement = placement
         self._workers = workers
         self._indices = range(len(workers))
-        self._speeds = normalize_speeds(workers)
+        self._speeds = normalize_rates([worker.speed for worker in workers])
         self._shard_bytes = list_promotion_bytes(placement)
         self._layer_bytes = min(self._shard_bytes)
         self._all_shards = frozenset(range(len(self._shard_bytes)))
@@ -93,6 +93,10 @@ class _RingBuilder:
         if self._backup_layout is not BackupLayout.NEIGHBOURS:
             for failed in self._indices:
                 self._scatter_backups(failed)
+        if any(
+            not self._create_host(i).loaded_shards >= set(self._served[i]) for i in self._indices
+        ):
+            return None  # The tails of its backups leave a worker no room for its own range.
         routes = [home_route]
         for failed in self._indices:
             route = self._create_planner(failed).plan_failover_route()
@@ -194,7 +198,7 @@ class _RingBuilder:
 
     def _count_free_layers(self, index: int) -> int:
         served_bytes = sum(self._shard_bytes[shard] for shard in self._served[index])
-        return (self._create_host(index).memory_bytes - served_bytes) // self._layer_bytes
+        return max(self._create_host(index).memory_bytes - served_bytes, 0) // self._layer_bytes
 
     def _add_backup(self, index: int, shard: int) -> None:
         if shard not in self._served[index] and shard not in self._backups[index]:

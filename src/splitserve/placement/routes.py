@@ -242,5 +242,5 @@ class RoutePlanner:
             read_bytes += self._count_read_bytes(worker_id, shard)
             load_time = round(read_bytes * max_read_rate / host.read_rate)
             step_time = round(100 * length / host.speed)
-            costs.append((load_time**_COST_EXPONENT, step_time**_COST_EXPONENT))
+            costs.append((load_time**_COST_EXPONENT, length * step_time**_COST_EXPONENT))
         return costs

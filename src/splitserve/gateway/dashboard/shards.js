@@ -3,18 +3,32 @@
 import { createElement, formatInteger, setChildren } from "./dom.js";
 
 export function renderShards({ shards, workers }, restorations) {
+  const byName = new Map(workers.map((worker) => [worker.name, worker]));
   const unassigned = new Map(
     workers.map((worker) => [worker.name, createWorker(worker, restorations)]),
   );
   const groups = new Map();
-  for (const shard of shards) {
-    const copies = shard.workers.map((name) => unassigned.get(name));
+  for (const shard of mergeRingShards(shards)) {
+    const copies = shard.workers.map((name) => createWorker(byName.get(name), restorations));
     shard.workers.forEach((name) => unassigned.delete(name));
     groups.set(shard.group, [...(groups.get(shard.group) ?? []), createShard(shard, copies)]);
   }
   const rows = [...groups].map(([index, columns]) => createRow(`Group ${index}`, columns));
   if (unassigned.size) rows.push(createRow("Without a shard", unassigned.values()));
   setChildren("shards", ...rows.flat());
+}
+
+// A ring's workers each hold many ranges, so only the worker that runs a range is shown.
+function mergeRingShards(shards) {
+  const names = shards.flatMap((shard) => shard.workers);
+  if (new Set(names).size === names.length) return shards;
+  const stages = [];
+  for (const { group, layers, workers } of shards) {
+    const last = stages.at(-1);
+    if (last?.group === group && last.workers[0] === workers[0]) last.layers[1] = layers[1];
+    else stages.push({ group, layers: [...layers], workers: workers.slice(0, 1) });
+  }
+  return stages;
 }
 
 function createRow(title, columns) {

@@ -1,0 +1,1 @@
+"""Decides which worker of a ring runs each shard, and which replicas are in memory."""
