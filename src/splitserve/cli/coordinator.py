@@ -134,7 +134,8 @@ def run_coordinator(
 
     addresses = parse_worker_addresses(parse_list(rpc))
     loaded_model, tokenizer = load_model(model), load_tokenizer(model)
-    loaded_model.vocabulary = tokenizer.encoded_vocabulary
+    loaded_model.vocabulary, fingerprint = tokenizer.encoded_vocabulary, tokenizer.fingerprint
+    del tokenizer  # Its tables would otherwise stay in memory for the life of the process.
     model_config = loaded_model.config
     topology = build_topology(
         len(addresses),
@@ -176,4 +177,4 @@ def run_coordinator(
         group_command=group_command,
     )
     config.validate_against(loaded_model.config)
-    run_node(CoordinatorServer(config, loaded_model, tokenizer.fingerprint).run())
+    run_node(CoordinatorServer(config, loaded_model, fingerprint).run())

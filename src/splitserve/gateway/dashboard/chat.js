@@ -82,7 +82,8 @@ async function streamAnswer(messages, answer, signal) {
 }
 
 function describeChunk({ choices, status, reason }) {
-  if (choices[0].finish_reason) return `finished (${choices[0].finish_reason})`;
+  const finishReason = choices[0].stop_reason ?? choices[0].finish_reason;
+  if (finishReason) return `finished (${finishReason})`;
   return status === "paused" ? `paused: ${reason}` : "streaming";
 }
 
