@@ -10,7 +10,6 @@ from splitserve.protocol.session import SessionRequest
 from splitserve.scheduler.kv.block_manager import BlockManager
 from splitserve.scheduler.kv.identity import GenerationCounter
 from splitserve.scheduler.kv.inventory import KvInventory
-from splitserve.scheduler.kv.recovery import BlockScan
 from splitserve.scheduler.sequence import Sequence
 from splitserve.tensor.sampling import SamplingParams
 
@@ -25,10 +24,10 @@ def create_sequence(tokens, tenant="a", max_tokens=1):
 
 
 class Pool:
-    def __init__(self, block_count=8, term=1, model="model", min_valid=0):
+    def __init__(self, block_count=8, term=1, model="model"):
         self.inventory = KvInventory(block_count, BLOCK_SIZE)
         self.inventory.set_shards(0, [0])
-        self.blocks = BlockManager(self.inventory, GenerationCounter(term, 0, min_valid), model)
+        self.blocks = BlockManager(self.inventory, GenerationCounter(term, 0, 0), model)
 
     def match_tokens(self, tokens, tenant="a"):
         return self.blocks.index.match_prefix(create_sequence(tokens, tenant))
@@ -98,10 +97,8 @@ def test_adopted_blocks_match_once_labelled_and_orphans_are_dropped():
     Pool().start_sequence(sequence)
     headers = [block.header for block in sequence.blocks]
     pool = Pool(term=2)
-    for header in headers:
-        pool.inventory.reset_block(header.block, header.generation)
-    assert pool.blocks.adopt_blocks([headers[3], headers[1], headers[0]]) == {sequence.tag: 2}
-    assert pool.inventory.generations[headers[3].block] == 0
+    assert pool.blocks.adopt_blocks([headers[3], headers[1], headers[0]]) == [headers[3].block]
+    assert pool.blocks.describe_adoption([]).chain_lengths == {sequence.tag: 2}
     assert pool.match_tokens(range(17)).length == 0
     pool.blocks.label_blocks(sequence)
     assert pool.match_tokens(range(17)).length == 8
@@ -123,7 +120,7 @@ def allocate_headers(sequence, term=1):
 )
 def test_adopted_blocks_with_the_same_tag_and_other_content_are_erased(model, changes):
     lost_sequence, pool = create_sequence(range(8)), Pool(term=2, model=model)
-    assert pool.blocks.adopt_blocks(allocate_headers(lost_sequence))
+    assert pool.blocks.adopt_blocks(allocate_headers(lost_sequence)) == []
     sequence = Sequence(lost_sequence.tag, replace(lost_sequence.request, **changes))
     pool.blocks.label_blocks(sequence)
     assert pool.blocks.index.match_prefix(sequence).length == 0
@@ -134,28 +131,9 @@ def test_block_is_not_labelled_behind_a_parent_with_other_content():
     sequence, pool = create_sequence(range(8)), Pool(term=2)
     foreign_parent, _ = allocate_headers(create_sequence(range(10, 18)))
     _, child = allocate_headers(sequence)
-    assert pool.blocks.adopt_blocks([foreign_parent, child])[sequence.tag] == 2
+    assert pool.blocks.adopt_blocks([foreign_parent, child]) == []
     pool.blocks.label_blocks(sequence)
     assert pool.match_tokens(range(9)).length == 0
-
-
-def test_invalidated_and_future_generations_are_not_adopted():
-    headers = allocate_headers(create_sequence(range(8)), term=3)
-    assert Pool(term=4, min_valid=headers[0].generation).blocks.adopt_blocks(headers)
-    assert not Pool(term=4, min_valid=headers[0].generation + 1).blocks.adopt_blocks(headers)
-    assert not Pool(term=3).blocks.adopt_blocks(headers)
-
-
-@pytest.mark.parametrize("second_block", [0, 1])
-def test_generation_with_two_contents_is_not_adopted(second_block):
-    first, second = (allocate_headers(create_sequence([token] * 4)) for token in (1, 2))
-    pool = Pool(term=2)
-    scan = BlockScan(pool.inventory, pool.blocks.generations)
-    scan.add_headers(first)
-    assert scan.headers
-    scan.add_headers([replace(second[0], block=second_block)])
-    scan.add_headers(first)
-    assert not scan.headers
 
 
 def test_generation_that_a_worker_holds_is_not_allocated():

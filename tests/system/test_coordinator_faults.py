@@ -31,6 +31,36 @@ def test_standby_takes_over_and_the_old_coordinator_returns_as_standby(cluster, 
         cluster.inject_fault("restart", second["coordinator"])
 
 
+def test_leadership_is_handed_back_and_forth_without_recomputing_kv(cluster):
+    with run_load(cluster) as load:
+        for signal_number in (signal.SIGUSR1, signal.SIGUSR1, signal.SIGTERM):
+            status = cluster.wait_for_state("healthy")
+            os.kill(cluster.list_nodes()[status["coordinator"]]["pid"], signal_number)
+            cluster.wait_for_takeover(status)
+            load.wait_for_progress()
+            assert cluster.get_counter("prefix_cache_hits") >= 6 * 300
+        cluster.inject_fault("restart", status["coordinator"])
+
+
+@pytest.mark.parametrize("action", ["delay", "loss", "slow"])
+def test_degraded_coordinator_loses_the_lead_and_does_not_regain_it(cluster, action):
+    with run_load(cluster) as load:
+        first = cluster.wait_for_state("healthy")
+        cluster.inject_fault(action, first["coordinator"])
+        second = cluster.wait_for_takeover(first)
+        load.wait_for_progress(60)
+        assert cluster.get_status()["coordinator"] == second["coordinator"]
+        cluster.inject_fault("heal")
+
+
+def test_one_gateway_cannot_depose_the_coordinator(cluster):
+    status = cluster.wait_for_state("healthy")
+    with run_load(cluster, stream_count=1) as load:
+        cluster.inject_fault("cut-link", status["coordinator"], "gateway-1", duration_s=4.5)
+        load.wait_for_progress()
+        assert cluster.get_status()["epoch"] == status["epoch"]
+
+
 def test_coordinator_that_cannot_reach_the_log_is_replaced(cluster):
     with run_load(cluster) as load:
         status = cluster.get_status()

@@ -23,9 +23,10 @@ def list_session_counts(status):
 
 
 def find_processes(cluster, name):
+    """Return the active coordinator, and its three schedulers followed by their shadows."""
     parent = psutil.Process(cluster.list_nodes()[name]["pid"])
-    wait_until(lambda: len(parent.children()) == 3, f"{name} has a process for each group")
-    return parent, parent.children()
+    wait_until(lambda: len(parent.children()) == 6, f"{name} has two processes for each group")
+    return parent, sorted(parent.children(), key=psutil.Process.create_time)
 
 
 def has_exited(process):
@@ -63,15 +64,21 @@ def test_groups_share_their_spares(cluster):
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
-def test_fault_of_a_group_process_ends_the_term(cluster, signal_number):
+def test_failed_scheduler_restarts_alone_and_keeps_its_sessions(cluster, signal_number):
     status = cluster.wait_for_state("healthy")
     with run_load(cluster) as load:
         _, children = find_processes(cluster, status["coordinator"])
+        cluster.wait_for_status(lambda s: list_session_counts(s) == [2, 2, 2], "an even load")
+        hit_count = cluster.get_counter("prefix_cache_hits")
         children[0].send_signal(signal_number)
-        wait_until(lambda: all(map(has_exited, children)), "the term's processes have exited")
+        wait_until(lambda: has_exited(children[0]), "the failed scheduler has exited")
         load.wait_for_progress()
-        assert cluster.get_status()["epoch"] > status["epoch"]
-        assert cluster.get_counter("prefix_cache_hits") >= 6 * 300
+        restarted = cluster.wait_for_state("healthy")
+        assert not any(map(has_exited, children[1:]))
+        assert restarted["coordinator"] == status["coordinator"]
+        assert restarted["epoch"] > status["epoch"]
+        assert list_session_counts(restarted) == [2, 2, 2]
+        assert cluster.get_counter("prefix_cache_hits") >= hit_count + 2 * 300
 
 
 def test_group_processes_share_the_fate_of_their_parent(cluster):

@@ -3,15 +3,18 @@
 It owns the sessions, the log and the membership. Each group's steps run in a `SchedulerCore`.
 """
 
+import logging
+from collections.abc import Mapping
 from functools import partial
+from types import MappingProxyType
 
 from splitserve.clock import Clock, IntervalTimer
 from splitserve.coordinator import interface as events
 from splitserve.coordinator.schedulers.client import (
     CommandOutbox,
-    GroupFailedError,
     SchedulerClient,
 )
+from splitserve.coordinator.schedulers.shadow_client import ShadowClient
 from splitserve.coordinator.status import describe_cluster
 from splitserve.errors import UserError
 from splitserve.membership.cluster_state import ClusterRecord
@@ -44,6 +47,8 @@ from splitserve.settings import Settings
 from splitserve.tokenlog.commit_queue import CommitQueue
 from splitserve.tokenlog.entries import EpochAdvanced
 
+logger = logging.getLogger(__name__)
+
 RECONCILE_INTERVAL_S = 0.1
 
 
@@ -58,11 +63,14 @@ class CoordinatorCore:
         settings: Settings,
         reserve_log_space: ReserveLogSpace,
         monotonic_s: float,
+        shadows: Mapping[int, ShadowClient] = MappingProxyType({}),
     ) -> None:
+        """`shadows` is a live view, by group index. `StartScheduler` removes the group's item."""
         clock = self._clock = Clock(monotonic_s)
         commits = self._commits = CommitQueue(clock)
         self._vocab_size = vocab_size
         self._settings = settings
+        self._shadows = shadows
         self._reconcile_timer = IntervalTimer(clock, RECONCILE_INTERVAL_S)
         self._effects: list[events.Effect] = []
         self._outbox = CommandOutbox()
@@ -101,8 +109,9 @@ class CoordinatorCore:
             effects.append(events.AppendEntries(entries))
         for effect in self.sessions.take_effects():
             if isinstance(effect, SendGroupCommand):
-                if effect.index in self.schedulers:  # The same event may have stopped it.
-                    self._outbox.add_command(effect.index, effect.command)
+                if scheduler := self.schedulers.get(effect.index):  # It may just have stopped.
+                    command = scheduler.compress_command(effect.command)
+                    self._outbox.add_command(effect.index, command)
             else:
                 effects.append(effect)
         return effects + self._outbox.take_effects()
@@ -126,11 +135,14 @@ class CoordinatorCore:
             case events.SessionsExpired(tags):
                 self.sessions.handle_expired_tags(tags)
             case events.GroupExited(index):
-                raise GroupFailedError(f"the process of group {index} has exited")
+                self._restart_scheduler(index, "has exited")
             case _:
                 self._notify_membership(event)
 
     def _handle_tick(self) -> None:
+        for index, scheduler in self.schedulers.items():
+            if scheduler.has_timed_out(self._shadows.get(index)):
+                self._restart_scheduler(index, "does not answer")
         if self._reconcile_timer.restart_if_due():
             self._renew_leases()
             self._reconcile_membership()
@@ -149,9 +161,19 @@ class CoordinatorCore:
             record.model_fingerprint,
             record.min_generations.get(index, 0),
         )
-        self.schedulers[index] = SchedulerClient(self._clock)
-        self.sessions.add_group(index)
+        shadow = self._shadows.get(index)
+        if shadow and shadow.group.placement != record.placement:
+            shadow = None
+        self.schedulers[index] = SchedulerClient(self._clock, shadow, self.schedulers.get(index))
+        self.sessions.add_group(index, shadow.affinity if shadow else None)
         self._effects.append(events.StartScheduler(start))
+
+    def _restart_scheduler(self, index: int, cause: str) -> None:
+        """Call this first in an event, so that no command for the old process is pending."""
+        logger.error("restarting the scheduler of group %d, because it %s", index, cause)
+        self._effects.append(events.StopScheduler(index))
+        self.membership.restart_scheduler(index)
+        self._route_membership_effects()
 
     def _stop_scheduler(self, index: int) -> None:
         del self.schedulers[index]
@@ -160,9 +182,7 @@ class CoordinatorCore:
         self._effects.append(events.StopScheduler(index))
 
     def _renew_leases(self) -> None:
-        for index, scheduler in self.schedulers.items():
-            if scheduler.has_timed_out:
-                raise GroupFailedError(f"the process of group {index} does not answer")
+        for index in self.schedulers:
             self._outbox.add_command(index, group_messages.RenewLease(self._commits.lease_s))
 
     def _handle_group_message(self, index: int, message: group_messages.GroupEvent) -> None:
@@ -197,6 +217,8 @@ class CoordinatorCore:
     def _reconcile_membership(self) -> None:
         groups = self.sessions.groups.values()
         idle_groups = [group.index for group in groups if group.capacity.is_idle]
+        if self.sessions.groups.is_recovering:  # Their sessions may be queued.
+            idle_groups = []
         self._notify_membership(ReconcileDue(idle_groups))
 
     def _handle_epoch_commit(self, epoch: int) -> None:

@@ -7,7 +7,7 @@ from splitserve.membership.effects import WorkerEffect
 from splitserve.membership.events import WorkerEvent
 from splitserve.protocol.scheduler import CommandBatch, GroupEvent, StartGroup
 from splitserve.protocol.session import ChannelMessage
-from splitserve.sessions.effects import LoadSession, LoadTags, SendToGateway
+from splitserve.sessions.effects import CheckTags, LoadSession, LoadTags, SendToGateway
 from splitserve.tokenlog.entries import LogEntry, StoredSession
 
 
@@ -79,7 +79,7 @@ Event = (
 
 @dataclass(slots=True)
 class StartScheduler:
-    """Run a `SchedulerCore` in its own process."""
+    """Run a `SchedulerCore` in the process of the group's shadow, or else in a new one."""
 
     start: StartGroup
 
@@ -111,5 +111,6 @@ Effect = (
     | AppendEntries
     | LoadSession
     | LoadTags
+    | CheckTags
     | WorkerEffect
 )

@@ -12,7 +12,7 @@ from splitserve.coordinator.election.worker_probe import WorkerProbe
 from splitserve.coordinator.gateway_server import GatewayServer
 from splitserve.coordinator.interface import Event
 from splitserve.coordinator.schedulers.client import GroupFailedError
-from splitserve.coordinator.schedulers.process_pool import GroupProcessPool
+from splitserve.coordinator.schedulers.process_pool import ShadowPool
 from splitserve.coordinator.standby import Standby
 from splitserve.coordinator.term import HandoverError, Term
 from splitserve.errors import UserError, get_first_error
@@ -53,7 +53,7 @@ class CoordinatorServer:
             self._leader_transfer.record_report,
             self._handle_stale_term,
         )
-        self._pool = GroupProcessPool(config.group_command, config.topology.group_count)
+        self._pool = ShadowPool(config.group_command)
         self._term: Term | None = None
         self._min_epoch = 1  # Of its next term. It exceeds the log's only after a rollback.
         self._log_health = LogHealth()
@@ -68,6 +68,7 @@ class CoordinatorServer:
                 tasks.create_task(self._send_announcements())
                 tasks.create_task(self._probe.run())
                 tasks.create_task(self._leader_transfer.run())
+                await self._pool.start_processes(config.topology.group_count)
                 await run_with_store(
                     config.etcd_endpoints,
                     config.cluster_name,
@@ -92,7 +93,6 @@ class CoordinatorServer:
                 await self._serve_term(log_store, standby)
 
     async def _serve_term(self, log_store: LogStore, standby: Standby) -> None:
-        await self._pool.fill()
         logger.info("standing by")
         election = await win_election(
             log_store,

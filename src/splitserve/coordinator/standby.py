@@ -6,9 +6,11 @@ import functools
 from typing import NoReturn
 
 from splitserve.coordinator.election.worker_probe import WorkerProbe
-from splitserve.coordinator.schedulers.process_pool import GroupProcessPool
+from splitserve.coordinator.schedulers.process_pool import ShadowPool
+from splitserve.coordinator.schedulers.shadow_client import ShadowClient, describe_followed_group
 from splitserve.membership.cluster_state import decode_cluster_record
 from splitserve.membership.provisioning.model_store import ModelStore
+from splitserve.protocol.scheduler import CommandBatch, FollowGroup
 from splitserve.rpc.pool import PooledEndpoint
 from splitserve.tokenlog.follower import LogFollower
 from splitserve.tokenlog.records import DamagedRecordError
@@ -16,10 +18,11 @@ from splitserve.tokenlog.store import LogStore, StoreError
 
 FETCH_INTERVAL_S = 0.1
 IDLE_FETCH_INTERVAL_S = 0.5
+LABEL_PAGE_SIZE = 32  # Per group and fetch, which bounds the load on an active coordinator.
 
 
 class Standby:
-    """Follows the log, and prepares for the stored workers and groups."""
+    """Follows the log, and keeps the spare connections and the shadows current."""
 
     def __init__(
         self,
@@ -27,14 +30,21 @@ class Standby:
         model_store: ModelStore,
         endpoint: PooledEndpoint,
         probe: WorkerProbe,
-        pool: GroupProcessPool,
+        pool: ShadowPool,
     ) -> None:
         self.follower = LogFollower(log_store)
         self.endpoint = endpoint
         self.pool = pool
         self.get_shards = functools.lru_cache(maxsize=1)(model_store.build_shards)
+        self._model_fingerprint = model_store.model.fingerprint
         self._probe = probe
         self._cluster_state: bytes | None = None
+        self._groups: dict[int, FollowGroup] = {}
+
+    @property
+    def is_ready(self) -> bool:
+        shadows = self.pool.shadows
+        return all(index in shadows and shadows[index].is_ready for index in self._groups or [0])
 
     async def run(self) -> NoReturn:
         follower = self.follower
@@ -42,13 +52,27 @@ class Standby:
             # A leader reads whatever is missing, and reports these errors.
             with contextlib.suppress(StoreError, DamagedRecordError):
                 await follower.fetch_commits()
-            if follower.cluster_state and follower.cluster_state != self._cluster_state:
-                self._apply_cluster_state(follower.cluster_state)
-            await asyncio.sleep(IDLE_FETCH_INTERVAL_S if follower.is_log_idle else FETCH_INTERVAL_S)
+                if follower.cluster_state and follower.cluster_state != self._cluster_state:
+                    self._apply_cluster_state(follower.cluster_state)
+                self.pool.follow_groups(self._groups)
+                for index, shadow in list(self.pool.shadows.items()):
+                    await self._send_labels(index, shadow)
+            is_idle = follower.is_log_idle and self.is_ready
+            await asyncio.sleep(IDLE_FETCH_INTERVAL_S if is_idle else FETCH_INTERVAL_S)
+
+    async def _send_labels(self, index: int, shadow: ShadowClient) -> None:
+        follower = self.follower
+        tags = shadow.take_requested_tags(LABEL_PAGE_SIZE, follower.is_running)
+        sessions = await follower.load_sessions(tags)
+        if self.pool.shadows.get(index) is shadow:  # Otherwise it is a scheduler by now.
+            for command in shadow.build_commands(tags, sessions, follower.is_running):
+                self.pool.send_message(index, CommandBatch([command]))
 
     def _apply_cluster_state(self, cluster_state: bytes) -> None:
         self._cluster_state = cluster_state
         record = decode_cluster_record(cluster_state)
         self.endpoint.set_addresses(record.list_addresses())
         self._probe.set_workers([worker.address for worker in record.workers if worker.is_member])
-        self.pool.grow_to(len(record.list_groups()))
+        self._groups = {i: describe_followed_group(record, i) for i in record.list_groups()}
+        if record.model_fingerprint == self._model_fingerprint:  # Otherwise a term reports it.
+            self.get_shards(record.placement)

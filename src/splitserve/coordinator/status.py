@@ -77,7 +77,7 @@ def _describe_outage(membership: Membership, sessions: SessionManager) -> str | 
         return None
     replicas = membership.list_replicas()
     is_downloading = any(replica.missing_weight_bytes for replica in replicas)
-    if sessions.groups.is_taking_over and not is_downloading:
+    if sessions.groups.is_recovering and not is_downloading:
         return "the coordinator is contacting the workers after its election"
     if any(replica.state is ReplicaState.LOADING for replica in replicas):
         loaded_count = sum(replica.has_weights for replica in replicas)

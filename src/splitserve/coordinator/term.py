@@ -16,10 +16,10 @@ from splitserve.coordinator.standby import Standby
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.membership.provisioning.worker_client import ClientContext, WorkerClients
 from splitserve.protocol.ids import StaleTermError
-from splitserve.protocol.scheduler import GroupEvent, StartGroup
+from splitserve.protocol.scheduler import GroupEvent, ShadowStatus, StartGroup
 from splitserve.protocol.session import SessionRequest
 from splitserve.protocol.worker import Hello
-from splitserve.sessions.effects import LoadSession, LoadTags, SendToGateway
+from splitserve.sessions.effects import CheckTags, LoadSession, LoadTags, SendToGateway
 from splitserve.tokenlog.election import Election
 from splitserve.tokenlog.log import TokenLog
 from splitserve.tokenlog.reader import split_sequence
@@ -97,8 +97,10 @@ class Term:
                 config.settings,
                 self._reserve_log_space,
                 time.monotonic(),
+                self._standby.pool.shadows,
             )
             try:
+                self.dispatch_event(events.Tick())  # Takes the shadows before they can change.
                 self._gateways.send_announcement()
                 tasks.create_task(self._send_ticks())
                 tasks.create_task(self._load_sessions())
@@ -173,19 +175,21 @@ class Term:
             case LoadSession(session_id):
                 self._requested_session_ids.append(session_id)
                 self._has_requested_sessions.set()
+            case CheckTags(tags):
+                self._context.tasks.create_task(self._check_tags(tags))
             case LoadTags(tags):
                 self._load_tags(tags)
             case _:
                 self._workers.execute_effect(effect)
 
     def _start_group(self, start: StartGroup) -> None:
-        def dispatch_message(message: GroupEvent | None) -> None:
-            index = start.index
-            self.dispatch_event(
-                events.GroupMessage(index, message) if message else events.GroupExited(index)
-            )
+        def dispatch_message(message: GroupEvent | ShadowStatus | None) -> None:
+            if message is None:
+                self.dispatch_event(events.GroupExited(start.index))
+            elif not isinstance(message, ShadowStatus):
+                self.dispatch_event(events.GroupMessage(start.index, message))
 
-        process = self._groups[start.index] = self._standby.pool.take_process()
+        process = self._groups[start.index] = self._standby.pool.take_process(start.index)
         process.set_handler(dispatch_message)
         process.send_message(start)
 
@@ -199,6 +203,10 @@ class Term:
             self.dispatch_event(events.TagsLoaded(tags, sessions))
 
         self._context.tasks.create_task(load_tagged_sessions())
+
+    async def _check_tags(self, tags: Sequence[int]) -> None:
+        if absent_tags := await self._log.find_absent_tags(tags):
+            self.handle_expiry(absent_tags)
 
     async def _load_sessions(self) -> None:
         """Load the interrupted answers at once, and other sessions as the core requests them."""
@@ -250,7 +258,7 @@ class Term:
             total_count = (
                 sessions.table.loading_count + admission.queued_count + len(admission.running)
             )
-            is_finished = started_count >= 0.99 * total_count and not sessions.groups.is_taking_over
+            is_finished = started_count >= 0.99 * total_count and not sessions.groups.is_recovering
 
     async def _send_ticks(self) -> None:
         while True:

@@ -4,6 +4,7 @@ from splitserve.membership.effects import Effect, SendToScheduler
 from splitserve.membership.replica import Replica
 from splitserve.placement.layout import Assignment, Placement
 from splitserve.placement.topology import Slot
+from splitserve.protocol.ids import generate_ids
 from splitserve.protocol.scheduler import (
     GroupStatus,
     RemoveReplica,
@@ -17,11 +18,17 @@ from splitserve.protocol.worker import AttachScheduler, Configure, KvTarget, Mem
 class Group:
     """Publishes each change of the replicas to the scheduler, whose reports lag behind."""
 
-    def __init__(self, index: int, term: int, effects: list[Effect], *, streams_kv: bool) -> None:
+    def __init__(
+        self, index: int, term: int, epoch: int, effects: list[Effect], *, streams_kv: bool
+    ) -> None:
         self.index = index
         self.replicas: dict[int, Replica] = {}  # By worker id.
         self.sent_change_count = 0
         self._term = term
+        self._scheduler_epoch = epoch
+        self._configuration_versions = generate_ids(epoch)
+        self._is_restarting = False
+        self._missed_change_count = 0  # Those of `sent_change_count` before the present scheduler.
         self._effects = effects
         self._streams_kv = streams_kv
         self._status = GroupStatus()
@@ -31,7 +38,7 @@ class Group:
 
     @property
     def applied_change_count(self) -> int:
-        return self._status.change_count
+        return self._missed_change_count + self._status.change_count
 
     @property
     def is_status_current(self) -> bool:
@@ -121,6 +128,21 @@ class Group:
 
     # Changes
 
+    def restart_scheduler(self, epoch: int) -> None:
+        """Forget a failed scheduler. Its successor gets no replica until `epoch` is committed."""
+        self._scheduler_epoch, self._is_restarting = epoch, True
+        self._configuration_versions = generate_ids(epoch)
+        self._status, self._missed_change_count = GroupStatus(), self.sent_change_count
+
+    def finish_restart(self, committed_epoch: int) -> bool:
+        """Return whether a new scheduler waited for this epoch. It needs `configure_replicas`."""
+        if not self._is_restarting or committed_epoch < self._scheduler_epoch:
+            return False
+        self._is_restarting = False
+        for replica in self.replicas.values():
+            replica.clear_configuration()
+        return True
+
     def add_replica(self, replica: Replica) -> None:
         self.replicas[replica.worker.worker_id] = replica
 
@@ -135,8 +157,9 @@ class Group:
             other.set_substitute(False)
         self._send_change(RemoveReplica(replica.worker.worker_id, is_fenced=True))
 
-    def configure_replicas(self, version: int, epoch: int, placement: Placement) -> None:
+    def configure_replicas(self, epoch: int, placement: Placement) -> None:
         """Tell each replica that has its KV pool about the members admitted by `epoch`."""
+        version = next(self._configuration_versions)
         shards: dict[int, set[int]] = {}
         members = []
         for worker_id, replica in sorted(self.replicas.items()):
@@ -183,7 +206,9 @@ class Group:
             record.address,
             replica.slot,
             record.join_epoch,
-            AttachScheduler(self._term, record.incarnation, replica.pool.handle),
+            AttachScheduler(
+                self._term, record.incarnation, replica.pool.handle, self._scheduler_epoch
+            ),
             replica.configuration,
             replica.has_weights,
             is_draining=not worker.is_active,
@@ -197,4 +222,7 @@ class Group:
         self.sent_change_count += 1
         if isinstance(change, RemoveReplica):
             self._removal_counts[change.worker_id] = self.sent_change_count
-        self._effects.append(SendToScheduler(self.index, change))
+        if self._is_restarting:
+            self._missed_change_count += 1
+        else:
+            self._effects.append(SendToScheduler(self.index, change))

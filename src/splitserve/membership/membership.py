@@ -23,7 +23,6 @@ from splitserve.membership.rings import RingPlanner
 from splitserve.membership.timeouts import MembershipTimeouts
 from splitserve.membership.worker import Worker, WorkerState
 from splitserve.placement.topology import Slot
-from splitserve.protocol.ids import generate_ids
 from splitserve.protocol.scheduler import GroupStatus, Health, ReplicaStatus, WorkerDefect
 from splitserve.protocol.session import ChangeGroup, ChangeWorker
 from splitserve.rpc.address import format_address, parse_address
@@ -48,7 +47,6 @@ class Membership:
         self._settings = settings
         self._timeouts = MembershipTimeouts(settings.eviction_timeout_s)
         self._clock = clock
-        self._configuration_versions = generate_ids(term)
         self._rings = RingPlanner(record, self._timeouts, clock)
         self._start_missing_groups(term)
         for worker_id, worker_record in enumerate(record.workers):
@@ -77,6 +75,13 @@ class Membership:
                 self._handle_disconnection(event)
             case events.KvPoolReady() | events.WeightsProgress() | events.WeightsReady():
                 self._handle_provisioning(event)
+
+    def restart_scheduler(self, index: int) -> None:
+        """Replace a group's failed scheduler. A new epoch fences it and seeds the new ids."""
+        epoch = self.epochs.proposed + 1
+        self._groups[index].restart_scheduler(epoch)
+        self.epochs.propose_epoch()
+        self._effects.append(effects.AddGroup(index, epoch))
 
     def take_effects(self) -> list[effects.Effect]:
         """Return the effects that have accumulated since the last call."""
@@ -286,6 +291,9 @@ class Membership:
     def _enter_epoch(self, epoch: int) -> None:
         self.epochs.record_commit(epoch)
         self._effects.append(effects.SetEpoch(epoch))
+        for group in self._groups.values():
+            if group.finish_restart(epoch):
+                self._configure_group(group)
         if epoch == self.epochs.proposed:  # No proposal waits for a scheduler.
             for index in self._groups.keys() - self.record.list_groups():
                 del self._groups[index]
@@ -533,15 +541,15 @@ class Membership:
         self._reconcile_workers()
 
     def _configure_group(self, group: Group) -> None:
-        group.configure_replicas(
-            next(self._configuration_versions), self.epochs.committed, self.record.placement
-        )
+        group.configure_replicas(self.epochs.committed, self.record.placement)
 
     def _start_missing_groups(self, epoch: int) -> None:
         streams_kv = self._settings.replication.policy.streams_kv
         for index in self.record.list_groups():
             if index not in self._groups:
-                self._groups[index] = Group(index, self._term, self._effects, streams_kv=streams_kv)
+                self._groups[index] = Group(
+                    index, self._term, epoch, self._effects, streams_kv=streams_kv
+                )
                 self._effects.append(effects.AddGroup(index, epoch))
 
     def _remove_group(self, group: Group) -> None:

@@ -91,6 +91,9 @@ class Replica:
         if is_refused:
             self._was_refused = True
 
+    def clear_configuration(self) -> None:
+        self.configuration = None
+
     def update_configuration(self, configuration: Configure) -> bool:
         """Adopt `configuration` and return True, unless only its version and epoch are new."""
         known, version, epoch = self.configuration, configuration.version, configuration.epoch

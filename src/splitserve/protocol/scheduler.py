@@ -1,6 +1,6 @@
 """Messages between a coordinator and the process that schedules one of its replica groups.
 
-All are one-way, ordered and never lost: the term ends if the process or its connection does.
+All are one-way, ordered and never lost: the process is replaced if its connection ends.
 """
 
 # msgspec copies an empty default for each instance.
@@ -21,8 +21,20 @@ from splitserve.settings import Settings
 # Coordinator to group
 
 
+class FollowGroup(Message):
+    """Make a process a group's shadow, or update its members. It then takes two commands only.
+
+    These are `LabelBlocks`, and `EraseTags` to release the sequences that it has kept.
+    """
+
+    placement: Placement
+    model_fingerprint: str
+    addresses: dict[int, str]  # By worker id.
+    min_valid_generation: int
+
+
 class StartGroup(Message):
-    """Make a process the scheduler of one group for one term. It is the first message."""
+    """Make a new process or a shadow the scheduler of one group, until the term ends."""
 
     index: int
     epoch: int  # Seeds the block generations, so it differs from that of every earlier start.
@@ -66,7 +78,7 @@ class RemoveReplica(Message):
 class StartSequence(Message):
     assignment_id: int  # New for each start, so that output from before a stop is ignored.
     tag: int
-    request: SessionRequest
+    request: SessionRequest | None  # None if the process has kept it from `LabelBlocks`.
     token_ids: list[int]  # Generated so far.
 
 
@@ -80,6 +92,7 @@ class LabelBlocks(Message):
     tag: int
     request: SessionRequest
     token_ids: list[int]
+    is_running: bool = False  # If set, a shadow keeps the sequence until a command names `tag`.
 
 
 class EraseTags(Message):
@@ -90,13 +103,20 @@ class EraseTags(Message):
 
 
 class ProcessReady(Message):
-    """The process has imported its modules, and waits for `StartGroup`."""
+    """The process has imported its modules, and waits for `FollowGroup` or `StartGroup`."""
+
+
+class ShadowStatus(Message):
+    has_listing: bool  # It knows all blocks of some worker.
+    requested_tags: list[int]  # Their blocks need `LabelBlocks`.
 
 
 class BlocksAdopted(Message):
     """The scheduler knows the blocks of earlier terms, so sequences may start. Sent once."""
 
-    chain_lengths: dict[int, int]  # By tag: the blocks up to the session's last one.
+    # By the tag of each session whose tokens it may lack: the blocks up to the session's last one.
+    chain_lengths: dict[int, int]
+    labelled_tags: list[int] = []  # Those of the other blocks.
 
 
 class GroupOutput(Message):
@@ -188,5 +208,5 @@ class CommandBatch(Message):
 
 
 GroupEvent = BlocksAdopted | GroupOutput | WorkerDefect | GroupStatus
-ToGroup = StartGroup | CommandBatch
-FromGroup = ProcessReady | GroupEvent
+ToGroup = FollowGroup | StartGroup | CommandBatch
+FromGroup = ProcessReady | ShadowStatus | GroupEvent

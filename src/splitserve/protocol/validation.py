@@ -4,11 +4,13 @@ from typing import NamedTuple
 
 import numpy as np
 
+from splitserve.protocol.inventory import BlockList
 from splitserve.protocol.session import SessionRequest
 from splitserve.protocol.worker import (
     BLOCK_STATE,
     TRACE_DIGEST_SIZE,
     Report,
+    StepRejected,
     StepResult,
     WorkerEvent,
 )
@@ -47,11 +49,17 @@ def validate_worker_event(
             raise InvalidMessageError(f"outputs are not token ids below {limits.vocab_size}")
         if len(message.trace or b"") % TRACE_DIGEST_SIZE:
             raise InvalidMessageError("trace is truncated")
-        return
+    else:
+        validate_blocks(message, block_count, block_size)
+
+
+def validate_blocks(
+    message: Report | StepRejected | BlockList, block_count: int, block_size: int
+) -> None:
     if len(message.block_states) % BLOCK_STATE.itemsize:
         raise InvalidMessageError("block_states is truncated")
     states = np.frombuffer(message.block_states, BLOCK_STATE)
-    headers = (message.headers or ()) if isinstance(message, Report) else ()
+    headers = () if isinstance(message, StepRejected) else message.headers or ()
     if (
         (states["block"].view(np.uint32) >= block_count).any()
         or (states["valid_length"].view(np.uint16) > block_size).any()

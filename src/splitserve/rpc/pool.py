@@ -33,6 +33,11 @@ class PooledEndpoint(Endpoint):
             if address not in self._connectors:
                 self._connectors[address] = asyncio.create_task(self._maintain_spare(address))
 
+    def stop_refilling(self) -> None:
+        """Open no more spare connections. `connect` still uses those that exist."""
+        while self._connectors:
+            self._connectors.popitem()[1].cancel()
+
     async def send_request(self, address: str, request: Any) -> Any:
         """Like `Connection.send_request`, on the spare connection to `address`."""
         if address not in self._spares:

@@ -5,6 +5,7 @@ share no state with each other.
 """
 
 import logging
+from array import array
 from collections import Counter
 
 from splitserve.clock import Clock, IntervalTimer
@@ -22,8 +23,8 @@ from splitserve.scheduler.health.failure_detector import FailureDetector
 from splitserve.scheduler.health.isolation import IsolationTable
 from splitserve.scheduler.health.probes import ProbeTable
 from splitserve.scheduler.health.progress import ProgressMonitor
-from splitserve.scheduler.kv.inventory import KvInventory
 from splitserve.scheduler.kv.manager import KvManager
+from splitserve.scheduler.kv.recovery import BlockRecovery
 from splitserve.scheduler.kv.repair import SCAN_INTERVAL_S, KvRepair
 from splitserve.scheduler.replicas import ReplicaTable
 from splitserve.scheduler.scheduler import Scheduler
@@ -44,11 +45,16 @@ STEP_FAILURE_CODES = (RejectionCode.INVALID_STEP, RejectionCode.DEVICE_ERROR)
 class SchedulerCore:
     """Routes each event to the parts that own the state, and collects their effects.
 
-    `generation_offset` has `GENERATION_OFFSET_BITS` random bits.
+    `generation_offset` has `GENERATION_OFFSET_BITS` random bits. `recovery` is the state of the
+    process's shadow, if it had one.
     """
 
     def __init__(
-        self, start: messages.StartGroup, generation_offset: int, monotonic_s: float
+        self,
+        start: messages.StartGroup,
+        generation_offset: int,
+        monotonic_s: float,
+        recovery: BlockRecovery | None = None,
     ) -> None:
         placement, settings = start.placement, start.settings
         topology, policy = placement.topology, settings.replication.policy
@@ -63,7 +69,8 @@ class SchedulerCore:
         self._status_timer = IntervalTimer(clock, STATUS_INTERVAL_S)
         self._scan_timer = IntervalTimer(clock, SCAN_INTERVAL_S)
 
-        inventory = KvInventory(placement.block_count, placement.block_size)
+        recovery = self._recovery = recovery or BlockRecovery(placement, start.model_fingerprint)
+        inventory = recovery.inventory
         builder = StepBuilder(
             start.epoch, placement.block_size, is_verified=policy.verifies_outputs
         )
@@ -71,7 +78,7 @@ class SchedulerCore:
         self.steps = StepTable()
         self.detector = FailureDetector(clock, self.steps, self._effects, settings.fixed_deadline_s)
         self.replicas = ReplicaTable(topology, inventory, self.detector)
-        self.kv = KvManager(start, generation_offset, inventory, self.workers, self.replicas)
+        self.kv = KvManager(start, generation_offset, recovery, self.workers, self.replicas)
         self.assignments = AssignmentTable(clock, topology.group_count)
         self._isolation = IsolationTable()
         router = self.replicas.build_router()
@@ -152,8 +159,7 @@ class SchedulerCore:
         self._update_health()
         self._monitor_progress()
         if self.kv.is_recovering:
-            if recovered := self.kv.try_finish_recovery(self._clock.now, has_route=not self.outage):
-                self._send_to_coordinator(recovered)
+            self._try_finish_recovery()
         elif self._scan_timer.restart_if_due():
             self.cursors.resume_waiters()
             self._effects += self._repair.scan_replicas()
@@ -165,6 +171,10 @@ class SchedulerCore:
             self._reported_versions = versions
             status = self._status.build_status(self._membership_version, self.outage, self.counters)
             self._send_to_coordinator(status)
+
+    def _try_finish_recovery(self) -> None:
+        if recovered := self.kv.try_finish_recovery(self._clock.now, has_route=not self.outage):
+            self._send_to_coordinator(recovered)
 
     def _monitor_progress(self) -> None:
         routes = [route for route in self.cursors.router.preferred_routes if route]
@@ -207,9 +217,11 @@ class SchedulerCore:
             case messages.RenewLease(duration_s):
                 self._lease_end = self._clock.now + duration_s
             case messages.LabelBlocks(tag, request, token_ids):
+                self._recovery.sequences.pop(tag, None)
                 self.kv.blocks.label_blocks(Sequence(tag, request, token_ids))
             case messages.EraseTags(tags):
                 for tag in tags:
+                    self._recovery.sequences.pop(tag, None)
                     self.kv.blocks.erase_tag(tag)
             case messages.WorkerDefect(worker_id, incarnation, defect):
                 self._handle_defect(worker_id, incarnation, defect)
@@ -217,6 +229,12 @@ class SchedulerCore:
                 self._apply_replica_change(command)
 
     def _start_sequence(self, start: messages.StartSequence) -> None:
+        if start.request is None:
+            sequence = self._recovery.sequences.pop(start.tag)
+            sequence.tokens[sequence.prompt_length :] = array("i", start.token_ids)
+            self._scheduler.start_sequence(start.assignment_id, sequence)
+            return
+        self._recovery.sequences.pop(start.tag, None)
         try:
             sequence = Sequence(start.tag, start.request, start.token_ids)
         except Exception:  # This interprets the request, and changes no shared state.
@@ -241,10 +259,11 @@ class SchedulerCore:
             self.kv.blocks.set_block_limit(min(r.block_count for r in self.workers.list_roles()))
 
     def _handle_connection(self, worker_id: int) -> None:
-        """Start a worker's health estimates anew, with a poll for its whole inventory."""
+        """Start a worker's health estimates anew, with a poll for its inventory."""
         role = self.workers.get_role(worker_id)
         self.workers.record_connection(worker_id)
-        self.detector.add_worker(worker_id, frozenset(role.assignment.served))
+        mirrored_count = self._recovery.connect_worker(worker_id, role.attachment)
+        self.detector.add_worker(worker_id, frozenset(role.assignment.served), mirrored_count)
         self.replicas.reset_worker(role)
 
     def _handle_disconnection(self, worker_id: int, reason: str) -> None:
@@ -337,9 +356,12 @@ class SchedulerCore:
             self.counters["stale_replies"] += 1
 
     def _handle_report(self, worker_id: int, incarnation: int, report: Report) -> None:
-        if report.headers and self.kv.blocks.has_conflict(report.headers):
+        is_expected = self.detector.is_expected(worker_id, report)
+        if is_expected:
+            report = self._recovery.merge_report(worker_id, report)
+        if not self.kv.is_recovering and self.kv.blocks.find_conflicts(report.headers or ()):
             self._invalidate_kv()  # The worker could not tell its KV from the group's.
-        if not self.detector.is_expected(worker_id, report):
+        if not is_expected:
             return
         lost_steps = self.detector.handle_report(worker_id, report)
         self._depth.record_report(worker_id, report)
@@ -356,6 +378,8 @@ class SchedulerCore:
             self._update_health()
         if report.defect:
             self._handle_defect(worker_id, incarnation, report.defect)
+        if self.kv.is_recovering:
+            self._try_finish_recovery()
 
     def _isolate_step(self, step: ScheduledStep, worker_id: int, reason: str) -> None:
         is_alone = len(step.chunks) == 1

@@ -1,30 +1,39 @@
 """Connects a group's core to its coordinator, its workers and the clock, in a child process."""
 
 import asyncio
+import contextlib
 import secrets
 import socket
 import time
 from collections import defaultdict
 from functools import partial
+from typing import NoReturn
 
 from splitserve.clock import TICK_INTERVAL_S
-from splitserve.heap_reserve import HeapReserve
-from splitserve.protocol.scheduler import ProcessReady, StartGroup, ToGroup
+from splitserve.protocol.inventory import BlockList
+from splitserve.protocol.scheduler import (
+    CommandBatch,
+    FollowGroup,
+    ProcessReady,
+    StartGroup,
+    ToGroup,
+)
 from splitserve.protocol.validation import InvalidMessageError
 from splitserve.protocol.worker import AttachScheduler, ControlMessage, Done, WorkerEvent
 from splitserve.rpc.connection import Connection, RemoteError
-from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.frame import Envelope
+from splitserve.rpc.pool import PooledEndpoint
 from splitserve.rpc.tls import Credentials
 from splitserve.scheduler import interface as events
 from splitserve.scheduler.core import SchedulerCore
 from splitserve.scheduler.kv.identity import GENERATION_OFFSET_BITS
+from splitserve.scheduler.shadow import SHADOW_INTERVAL_S, ShadowCore
 
-GROUP_RESERVED_BYTES = 24 * 2**20  # The inventories and prompts of 200 long sessions.
+PAGE_INTERVAL_S = 0.025  # A first listing takes about an eighth of a 40 Mbit/s link.
 
 
 class GroupServer:
-    """Executes the effects of a `SchedulerCore`, and handles the connection to the coordinator."""
+    """Runs a `ShadowCore` until `StartGroup`, and then executes a `SchedulerCore`'s effects."""
 
     core: SchedulerCore
     _coordinator: Connection
@@ -32,15 +41,14 @@ class GroupServer:
     _result: asyncio.Future[None]
 
     def __init__(self, credentials: Credentials | None) -> None:
-        self.endpoint = Endpoint(WorkerEvent | Done, credentials)
+        self.endpoint = PooledEndpoint(WorkerEvent | Done | BlockList, credentials)
         self._links: dict[int, SchedulerLink] = {}
-        self._reserve = HeapReserve(GROUP_RESERVED_BYTES)
+        self._shadow: ShadowRunner | None = None
 
     async def run(self, coordinator_socket: socket.socket) -> None:
         """Serve until the coordinator closes the socket, which its death does too."""
         loop = asyncio.get_running_loop()
         self._result = loop.create_future()
-        await self._reserve.fill_reserve()
         try:
             async with asyncio.TaskGroup() as self.tasks:
                 create_connection = partial(Connection, self.endpoint, ToGroup, self)
@@ -50,7 +58,7 @@ class GroupServer:
             pass
 
     def dispatch_event(self, event: events.Event) -> None:
-        """Pass an event to the core. An internal error ends the process, and with it the term."""
+        """Pass an event to the core. An internal error ends the process."""
         if self._result.done():
             return
         try:
@@ -67,11 +75,17 @@ class GroupServer:
         connection.send_message(ProcessReady())
 
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
-        if isinstance(envelope.message, StartGroup):
-            self._start_group(envelope.message)
-        else:
-            self.dispatch_event(envelope.message)
-            self.endpoint.epoch = self.core.workers.epoch
+        match envelope.message:
+            case FollowGroup() as group:
+                self._shadow = self._shadow or ShadowRunner(self, connection, ShadowCore(group))
+                self._shadow.follow_group(group)
+            case StartGroup() as start:
+                self._start_group(start)
+            case CommandBatch() as batch if self._shadow:
+                self._shadow.core.apply_commands(batch)
+            case batch:
+                self.dispatch_event(batch)
+                self.endpoint.epoch = self.core.workers.epoch
 
     def handle_close(self, connection: Connection) -> None:
         if not self._result.done():
@@ -94,14 +108,63 @@ class GroupServer:
             connection.send_messages(messages)
 
     def _start_group(self, start: StartGroup) -> None:
-        self._reserve.release_reserve()
-        self.core = SchedulerCore(start, secrets.randbits(GENERATION_OFFSET_BITS), time.monotonic())
+        shadow, self._shadow = self._shadow, None
+        recovery = None
+        if shadow:
+            shadow.cancel_tasks()
+            recovery = shadow.core.take_recovery(start)
+        offset = secrets.randbits(GENERATION_OFFSET_BITS)
+        self.core = SchedulerCore(start, offset, time.monotonic(), recovery)
         self.tasks.create_task(self._send_ticks())
 
     async def _send_ticks(self) -> None:
         while True:
             self.dispatch_event(events.Tick())
             await asyncio.sleep(TICK_INTERVAL_S)
+
+
+class ShadowRunner:
+    """Lists the workers' blocks, on the connections that the scheduler will take over."""
+
+    def __init__(self, server: GroupServer, coordinator: Connection, core: ShadowCore) -> None:
+        self.core = core
+        self._server = server
+        self._reporter = server.tasks.create_task(self._send_statuses(coordinator))
+        self._listers: dict[int, asyncio.Task[NoReturn]] = {}  # By worker id.
+
+    def follow_group(self, group: FollowGroup) -> None:
+        self.core.update_group(group)
+        self._server.endpoint.set_addresses(group.addresses.values())
+        for worker_id in self._listers.keys() - group.addresses.keys():
+            self._listers.pop(worker_id).cancel()
+        for worker_id in group.addresses.keys() - self._listers.keys():
+            self._listers[worker_id] = self._server.tasks.create_task(self._list_blocks(worker_id))
+
+    def cancel_tasks(self) -> None:
+        self._server.endpoint.stop_refilling()
+        for task in (self._reporter, *self._listers.values()):
+            task.cancel()
+
+    async def _send_statuses(self, coordinator: Connection) -> NoReturn:
+        while True:
+            await asyncio.sleep(SHADOW_INTERVAL_S)
+            coordinator.send_message(self.core.build_status(time.monotonic()))
+
+    async def _list_blocks(self, worker_id: int) -> NoReturn:
+        core = self.core
+        while True:
+            interval_s = SHADOW_INTERVAL_S
+            # The active scheduler reports the worker's faults.
+            with contextlib.suppress(ConnectionError, RemoteError, InvalidMessageError):
+                address, query = (
+                    core.group.addresses[worker_id],
+                    core.recovery.build_query(worker_id),
+                )
+                listing = await self._server.endpoint.send_request(address, query)
+                if isinstance(listing, BlockList):
+                    core.apply_listing(worker_id, query, listing)
+                    interval_s = PAGE_INTERVAL_S if listing.next_block else interval_s
+            await asyncio.sleep(interval_s)
 
 
 class SchedulerLink:
@@ -127,7 +190,7 @@ class SchedulerLink:
         self._server.tasks.create_task(self._attach_scheduler(connection))
 
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
-        if connection is self.connection and not isinstance(envelope.message, Done):
+        if connection is self.connection and isinstance(envelope.message, WorkerEvent):
             try:
                 self._server.dispatch_event(events.WorkerMessage(self._worker_id, envelope))
             except InvalidMessageError as error:

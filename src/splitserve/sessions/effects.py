@@ -32,4 +32,11 @@ class LoadTags:
     tags: list[int]
 
 
-SessionEffect = SendToGateway | SendGroupCommand | LoadSession | LoadTags
+@dataclass(slots=True)
+class CheckTags:
+    """Report those of `tags` that the token log lacks as expired."""
+
+    tags: list[int]
+
+
+SessionEffect = SendToGateway | SendGroupCommand | LoadSession | LoadTags | CheckTags

@@ -8,11 +8,12 @@ from splitserve.placement.topology import GroupMode
 from splitserve.protocol.scheduler import BlocksAdopted, GroupOutput, GroupStatus
 from splitserve.protocol.session import SessionCommand, Unsubscribe
 from splitserve.protocol.validation import ModelLimits
+from splitserve.sessions.admission.affinity import AffinityIndex
 from splitserve.sessions.admission.controller import AdmissionController
 from splitserve.sessions.admission.groups import GroupViews
 from splitserve.sessions.admission.prefix_recovery import PAGE_SIZE, PrefixRecovery
 from splitserve.sessions.channels import Channel, ChannelTable
-from splitserve.sessions.effects import SessionEffect
+from splitserve.sessions.effects import CheckTags, SessionEffect
 from splitserve.sessions.table import ReserveLogSpace, SessionTable
 from splitserve.settings import Settings
 from splitserve.tokenlog.commit_queue import CommitQueue
@@ -91,11 +92,18 @@ class SessionManager:
 
     # Groups
 
-    def add_group(self, index: int) -> None:
-        self.groups.add_group(index)
+    def add_group(self, index: int, affinity: AffinityIndex | None = None) -> None:
+        """Record a group's new scheduler, which knows the prefixes in `affinity`.
+
+        The sessions of its predecessor are queued.
+        """
+        previous = self.groups.get(index)
+        self.groups.add_group(index, affinity)
+        if previous:
+            self.admission.requeue_group_sessions(previous)
 
     def remove_group(self, index: int) -> None:
-        """Forget a group's scheduler, and queue its sessions. `add_group` may follow."""
+        """Forget a group's scheduler, and queue its sessions."""
         self.admission.requeue_group_sessions(self.groups.pop(index))
 
     def handle_group_message(
@@ -109,10 +117,13 @@ class SessionManager:
                 self.admission.requeue_declined_sessions(message.declined_assignment_ids)
             case GroupStatus():
                 group.record_status(message, self._clock.now)
-            case BlocksAdopted(chain_lengths):
+            case BlocksAdopted(chain_lengths, labelled_tags):
                 group.record_adoption(chain_lengths)
                 self._recovery.add_tags(chain_lengths)
                 self.admission.restore_deferred_sessions(group)
+                self.admission.admit_sessions()
+                if labelled_tags:  # A shadow learns of no deletions.
+                    self._effects.append(CheckTags(labelled_tags))
 
     # The token log
 

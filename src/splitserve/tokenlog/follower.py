@@ -100,11 +100,12 @@ class LogFollower:
         deadline = leader.log_time - IDLE_TIMEOUT_S
         self.sessions = {t: s for t, s in self.sessions.items() if s.written_at >= deadline}
 
-    async def load_sessions(self, tags: list[int]) -> dict[int, FollowedSession]:
+    async def load_sessions(self, tags: list[int]) -> list[StoredSession]:
         """Return those of `tags` that existed at the last fetch, and follow the unfinished ones."""
         loaded = await self._read_sessions([tag for tag in tags if tag not in self.sessions])
         self.sessions |= {t: item for t, item in loaded.items() if not item.output.finish_reason}
-        return loaded | {tag: self.sessions[tag] for tag in tags if tag in self.sessions}
+        sessions = (self.sessions.get(tag) or loaded.get(tag) for tag in tags)
+        return [stored for item in sessions if item and (stored := item.copy_state())]
 
     # For a new leader
 

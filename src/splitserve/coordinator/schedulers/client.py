@@ -1,7 +1,12 @@
 """The coordinator's end of the scheduler processes, without I/O."""
 
+from collections import Counter
+
+from msgspec.structs import replace
+
 from splitserve.clock import Clock
 from splitserve.coordinator.interface import SendCommandBatch
+from splitserve.coordinator.schedulers.shadow_client import ShadowClient
 from splitserve.protocol.scheduler import (
     BlocksAdopted,
     CommandBatch,
@@ -11,35 +16,60 @@ from splitserve.protocol.scheduler import (
     LabelBlocks,
 )
 
-# About twice the election timeout, which a host that starves its processes would reach first.
+# With a shadow ready, a needless restart costs less than waiting would.
+SHADOWED_STATUS_TIMEOUT_S = 0.3
 STATUS_TIMEOUT_S = 1.5
 ADOPTION_TIMEOUT_S = 2 * STATUS_TIMEOUT_S  # Adopting a large pool is one long event.
 START_TIMEOUT_S = 20.0  # A group that joins at run time has no process yet.
+# After more restarts of one group's scheduler within the window, another host should try.
+MAX_RESTART_COUNT = 3
+RESTART_WINDOW_S = 10.0
 
 
 class GroupFailedError(Exception):
-    """A group's process exited or hangs. The term must end, and the next one rebuilds the group."""
+    """A group cannot continue in this term."""
 
 
 class SchedulerClient:
     """One process's last status, and the deadline for its next one. It ends with the process."""
 
-    def __init__(self, clock: Clock) -> None:
-        self.status = GroupStatus()
+    def __init__(
+        self, clock: Clock, shadow: ShadowClient | None, previous: "SchedulerClient | None"
+    ) -> None:
+        """Raises `GroupFailedError` if `previous` and its predecessors are in a crash loop."""
+        self._earlier_counters = Counter(previous.status.counters if previous else {})
+        self.status: GroupStatus = GroupStatus(counters=dict(self._earlier_counters))
         self._clock = clock
-        self._expires_at = clock.now + START_TIMEOUT_S
-        self._status_timeout_s = ADOPTION_TIMEOUT_S
+        self._shadow = shadow
+        self._reported_at = clock.now
+        self._timeout_s = START_TIMEOUT_S
+        self._has_adopted = False
+        start_times = previous._start_times if previous else []
+        self._start_times: list[float] = [
+            *(time for time in start_times if time > clock.now - RESTART_WINDOW_S),
+            clock.now,
+        ]
+        if len(self._start_times) > MAX_RESTART_COUNT + 1:
+            raise GroupFailedError(f"a scheduler has failed after {MAX_RESTART_COUNT} restarts")
+        if shadow and shadow.is_ready:
+            self._timeout_s = STATUS_TIMEOUT_S
 
-    @property
-    def has_timed_out(self) -> bool:
-        return self._clock.now > self._expires_at
+    def has_timed_out(self, successor: ShadowClient | None) -> bool:
+        is_shadowed = self._has_adopted and successor is not None and successor.is_ready
+        timeout_s = SHADOWED_STATUS_TIMEOUT_S if is_shadowed else self._timeout_s
+        return self._clock.now > self._reported_at + timeout_s
 
     def record_message(self, message: GroupEvent) -> None:
+        self._reported_at = self._clock.now
         if isinstance(message, GroupStatus):
-            self.status = message
-            self._expires_at = self._clock.now + self._status_timeout_s
+            counters = dict(self._earlier_counters + Counter(message.counters))
+            self.status = replace(message, counters=counters)  # They count from the election.
         elif isinstance(message, BlocksAdopted):
-            self._status_timeout_s = STATUS_TIMEOUT_S
+            self._has_adopted = True
+        self._timeout_s = STATUS_TIMEOUT_S if self._has_adopted else ADOPTION_TIMEOUT_S
+
+    def compress_command(self, command: GroupCommand) -> GroupCommand:
+        return self._shadow.compress_command(command) if self._shadow else command
 
 
 class CommandOutbox:

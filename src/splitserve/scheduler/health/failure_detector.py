@@ -82,8 +82,8 @@ class FailureDetector:
             return poll_age_s < self._timeouts.worker_unreachable_s
         return poll_age_s <= self._timeouts.worker_down_s  # An inventory can take long to send.
 
-    def add_worker(self, worker_id: int, shards: frozenset[int]) -> None:
-        self._workers[worker_id] = WorkerHealth(shards)
+    def add_worker(self, worker_id: int, shards: frozenset[int], mirrored_count: int = 0) -> None:
+        self._workers[worker_id] = WorkerHealth(shards, mirrored_count=mirrored_count)
         self._poll_worker(worker_id)
 
     def remove_worker(self, worker_id: int) -> None:
@@ -158,7 +158,8 @@ class FailureDetector:
             for (sender, receiver), link in self._links.items()
             if sender == worker_id and link.health_state.health
         ]
-        poll = Poll(poll_id, worker.change_count, probe)
+        since = worker.change_count or worker.mirrored_count
+        poll = Poll(poll_id, since, probe, is_inventory=worker.change_count == 0)
         self._effects.append(SendToWorker(worker_id, poll))
 
     def _compute_margin(self) -> float:

@@ -5,6 +5,7 @@ from collections import OrderedDict
 from collections.abc import Iterable
 from itertools import takewhile
 
+from splitserve.protocol.scheduler import BlocksAdopted
 from splitserve.protocol.worker import NO_BLOCK, BlockCopy, BlockHeader
 from splitserve.scheduler.kv.identity import GenerationCounter, hash_content, hash_inputs
 from splitserve.scheduler.kv.inventory import KvInventory
@@ -29,16 +30,19 @@ class BlockManager:
     ) -> None:
         self.index = PrefixIndex(inventory)
         self.generations = generations
+        self.unlabelled_tags: set[int] = set()  # They have gained a block since `label_blocks`.
         self._inventory = inventory
         self._block_size = inventory.block_size
         self._model_fingerprint = model_fingerprint
-        self._free_indices = list(reversed(range(len(inventory.generations))))
+        self._free_indices = dict.fromkeys(reversed(range(len(inventory.generations))))
+        self._blocks_by_index: dict[int, Block] = {}
+        self._blocks_by_generation: dict[int, Block] = {}
         # Unreferenced blocks, least recently used first. A child always precedes its parent.
         self._cached: OrderedDict[Block, None] = OrderedDict()
         self._blocks_by_tag: dict[int, list[Block]] = {}
         self._reserved_count = 0
         self.block_limit = len(inventory.generations)
-        self._excess_indices: list[int] = []  # The free ones from `block_limit` on.
+        self._excess_indices: dict[int, None] = {}  # The free ones from `block_limit` on.
         self._excess_blocks: dict[Block, None] = {}
         self._erased_blocks: list[tuple[int, int]] = []
 
@@ -51,9 +55,9 @@ class BlockManager:
         """Give new sequences only blocks with an index below `limit`."""
         if limit != self.block_limit:
             self.block_limit = limit
-            indices = self._excess_indices + self._free_indices
-            self._free_indices = [index for index in indices if index < limit]
-            self._excess_indices = [index for index in indices if index >= limit]
+            indices = self._excess_indices | self._free_indices
+            self._free_indices = {index: None for index in indices if index < limit}
+            self._excess_indices = {index: None for index in indices if index >= limit}
             self._excess_blocks = {b: None for b in self.list_blocks() if b.header.block >= limit}
 
     def list_idle_excess_blocks(self) -> list[Block]:
@@ -121,10 +125,16 @@ class BlockManager:
         blocks, self._erased_blocks = self._erased_blocks, []
         return blocks
 
-    def has_conflict(self, headers: Iterable[BlockHeader]) -> bool:
-        """Return whether one of `headers` has the generation of a block, but other content."""
-        known = {block.header.generation: block.header for block in self.list_blocks()}
-        return bool(known) and any(known.get(item.generation, item) != item for item in headers)
+    def find_conflicts(self, headers: Iterable[BlockHeader]) -> set[BlockHeader]:
+        """Return the unequal headers, among `headers` and the blocks, that share a generation."""
+        conflicts: set[BlockHeader] = set()
+        first_headers: dict[int, BlockHeader] = {}
+        for header in headers:
+            block = self._blocks_by_generation.get(header.generation)
+            first = block.header if block else first_headers.setdefault(header.generation, header)
+            if first != header:
+                conflicts |= {first, header}
+        return conflicts
 
     def invalidate_all_blocks(self) -> None:
         """Invalidate every existing generation, including those that are not adopted yet."""
@@ -144,52 +154,76 @@ class BlockManager:
             block.is_erased = True
             self._free_erased_blocks(block)
 
-    def adopt_blocks(self, headers: Iterable[BlockHeader]) -> dict[int, int]:
-        """Rebuild the tree from the workers' headers. Return the longest chain of each tag."""
-        adopted: dict[int, Block] = {}
+    def adopt_blocks(self, headers: Iterable[BlockHeader]) -> list[int]:
+        """Add another scheduler's blocks at free indices. Return those whose parent is missing."""
+        orphans, adopted = [], []
         for header in sorted(headers, key=lambda header: header.generation):
-            parent = adopted.get(header.parent_generation)
-            is_rooted = (
-                parent.header.block == header.parent if parent else header.parent == NO_BLOCK
-            )
-            if is_rooted and self.generations.is_adoptable(header.generation):
-                adopted[header.generation] = self._create_block(header, parent)
+            parent = self._blocks_by_generation.get(header.parent_generation)
+            if header.parent == (parent.header.block if parent else NO_BLOCK):
+                del self._select_free_list(header.block)[header.block]
+                adopted.append(self._create_block(header, parent))
+                self.unlabelled_tags.add(header.tag)
             else:
-                self._inventory.reset_block(header.block, 0)
-        used_indices = {block.header.block for block in adopted.values()}
-        self._free_indices = [index for index in self._free_indices if index not in used_indices]
-        self._excess_indices = [i for i in self._excess_indices if i not in used_indices]
+                orphans.append(header.block)
         # Generations grow with time, so a block was last used when its newest descendant was made.
-        last_uses = {block: generation for generation, block in adopted.items()}
-        for block in reversed(adopted.values()):
-            if block.parent:
-                last_uses[block.parent] = max(last_uses[block.parent], last_uses[block])
-        blocks = sorted(last_uses, key=lambda block: (last_uses[block], -block.header.generation))
-        self._cached = OrderedDict.fromkeys(blocks)
-        lengths: dict[Block | None, int] = {None: 0}
-        for block in adopted.values():
-            lengths[block] = lengths[block.parent] + 1
-        return {
-            tag: max(map(lengths.__getitem__, blocks))
-            for tag, blocks in self._blocks_by_tag.items()
-        }
+        for block in adopted:
+            if block.child_count == 0:
+                self._touch_chain(block)
+        return orphans
+
+    def remove_blocks(self, indices: Iterable[int]) -> list[int]:
+        """Undo `adopt_blocks` for `indices` and their descendants, and return them all."""
+        removed = {block for index in indices if (block := self._blocks_by_index.get(index))}
+        removed_child_count = sum(block.parent in removed for block in removed)
+        if removed_child_count < sum(block.child_count for block in removed):
+            for block in self.list_cached_blocks():
+                if block.parent in removed:
+                    removed.add(block)
+        for block in sorted(removed, key=lambda block: -block.header.generation):
+            self._remove_block(block)
+        return [block.header.block for block in removed]
+
+    def describe_adoption(self, running_tags: Iterable[int]) -> BlocksAdopted:
+        tags = self._blocks_by_tag.keys() & self.unlabelled_tags.union(running_tags)
+        return BlocksAdopted(
+            {tag: len(self._blocks_by_tag[tag][-1].list_chain()) for tag in tags},
+            list(self._blocks_by_tag.keys() - tags),
+        )
+
+    def match_own_blocks(self, sequence: Sequence) -> PrefixMatch | None:
+        """Return the blocks that `sequence` had when it stopped, so that it continues in place.
+
+        An equal content digest means equal tokens, so each position keeps its one token.
+        """
+        depth = (len(sequence.tokens) - 1) // self._block_size
+        tokens = sequence.tokens[depth * self._block_size :]
+        for block in reversed(self._blocks_by_tag.get(sequence.tag, ())):
+            if block.tokens != tokens or block.reference_count:
+                continue
+            chain = block.list_chain()
+            is_valid = len(chain) == depth + 1 and all(item.lookup_key for item in chain)
+            is_valid = is_valid and self._excess_blocks.keys().isdisjoint(chain)
+            if is_valid and block.header.content_digest == self._hash_content(sequence, chain[:-1]):
+                return PrefixMatch(chain, None, len(sequence.tokens) - 1)
+        return None
 
     def label_blocks(self, sequence: Sequence) -> None:
         """Make the adopted blocks that hold the tokens of `sequence` available for matching.
 
         The tag only finds the candidates. Those with another content digest are erased.
         """
+        self.unlabelled_tags.discard(sequence.tag)
         foreign_blocks = []
-        for tagged_block in self._blocks_by_tag.get(sequence.tag, ()):
-            if tagged_block.tokens:
+        for tagged_block in reversed(self._blocks_by_tag.get(sequence.tag, ())):
+            if not self._can_label(tagged_block):
                 continue
             chain = tagged_block.list_chain()
             if tagged_block.header.content_digest != self._hash_content(sequence, chain[:-1]):
                 foreign_blocks.append(tagged_block)
                 continue
-            for depth, block in enumerate(chain):
-                if not block.tokens:
-                    self._label_block(block, sequence, depth)
+            while chain and self._can_label(block := chain.pop()):
+                if len(block.tokens) < len(sequence.tokens) - len(chain) * self._block_size:
+                    self._label_block(block, sequence, len(chain))
         if foreign_blocks:
             logger.warning(
                 "erasing %d KV blocks with tag %d and another content digest",
@@ -197,6 +231,10 @@ class BlockManager:
                 sequence.tag,
             )
             self.invalidate_blocks(foreign_blocks)
+
+    def _can_label(self, block: Block) -> bool:
+        """Otherwise the block's ancestors have all their tokens too."""
+        return len(block.tokens) < self._block_size and block.reference_count == 0
 
     def _hash_content(self, sequence: Sequence, ancestors: list[Block]) -> bytes:
         if not sequence.inputs_digest:
@@ -212,7 +250,7 @@ class BlockManager:
         parent = sequence.blocks[-1] if sequence.blocks else None
         header = BlockHeader(
             # A reservation from before `block_limit` fell may need an excess block.
-            block=(self._free_indices or self._excess_indices).pop(),
+            block=(self._free_indices or self._excess_indices).popitem()[0],
             generation=self.generations.allocate_generation(),
             parent=parent.header.block if parent else NO_BLOCK,
             parent_generation=parent.header.generation if parent else 0,
@@ -230,14 +268,16 @@ class BlockManager:
         block = Block(header, parent)
         if header.block >= self.block_limit:
             self._excess_blocks[block] = None
+        self._blocks_by_index[header.block] = self._blocks_by_generation[header.generation] = block
         self._blocks_by_tag.setdefault(header.tag, []).append(block)
         if parent:
             parent.child_count += 1
         return block
 
     def _label_block(self, block: Block, sequence: Sequence, depth: int) -> None:
+        is_new = not block.tokens  # An invalidated block must stay out of the index.
         block.tokens = sequence.tokens[depth * self._block_size : (depth + 1) * self._block_size]
-        if block.tokens:  # An adopted block can be ahead of the log.
+        if is_new and block.tokens:  # An adopted block can be ahead of the log.
             self.index.add_block(block, sequence.tenant)
 
     def _acquire_blocks(self, chain: list[Block]) -> None:
@@ -266,19 +306,25 @@ class BlockManager:
         self._free_erased_blocks(block.parent)
 
     def _unlink_block(self, block: Block) -> None:
-        del self._cached[block]
-        self.index.remove_block(block)
-        tagged_blocks = self._blocks_by_tag[block.header.tag]
-        tagged_blocks.remove(block)
-        if not tagged_blocks:
-            del self._blocks_by_tag[block.header.tag]
-        if block.parent:
-            block.parent.child_count -= 1
+        self._remove_block(block)
         if block.is_erased:
             self._erased_blocks.append((block.header.block, block.header.generation))
-        if block in self._excess_blocks:
-            del self._excess_blocks[block]
-            self._excess_indices.append(block.header.block)
-        else:
-            self._free_indices.append(block.header.block)
         self._inventory.reset_block(block.header.block, 0)
+
+    def _remove_block(self, block: Block) -> None:
+        header = block.header
+        del self._cached[block]
+        del self._blocks_by_index[header.block], self._blocks_by_generation[header.generation]
+        self.index.remove_block(block)
+        tagged_blocks = self._blocks_by_tag[header.tag]
+        tagged_blocks.remove(block)
+        if not tagged_blocks:
+            del self._blocks_by_tag[header.tag]
+            self.unlabelled_tags.discard(header.tag)
+        if block.parent:
+            block.parent.child_count -= 1
+        self._excess_blocks.pop(block, None)
+        self._select_free_list(header.block)[header.block] = None
+
+    def _select_free_list(self, index: int) -> dict[int, None]:
+        return self._free_indices if index < self.block_limit else self._excess_indices

@@ -2,15 +2,22 @@
 
 from splitserve.placement.topology import Route
 from splitserve.protocol.scheduler import BlocksAdopted, StartGroup
-from splitserve.protocol.worker import BlockCopy, BlockHeader, CopyBlocks, DropBlocks, Scrub
-from splitserve.scheduler.kv.block_manager import BlockManager
+from splitserve.protocol.worker import (
+    BlockCopy,
+    BlockHeader,
+    CopyBlocks,
+    DropBlocks,
+    Scrub,
+)
 from splitserve.scheduler.kv.identity import GenerationCounter
-from splitserve.scheduler.kv.inventory import KvInventory
 from splitserve.scheduler.kv.prefix_index import PrefixMatch
-from splitserve.scheduler.kv.recovery import BlockScan
+from splitserve.scheduler.kv.recovery import BlockRecovery
 from splitserve.scheduler.replicas import ReplicaTable
 from splitserve.scheduler.sequence import Sequence
 from splitserve.scheduler.workers import WorkerTable
+
+MIN_STRAGGLER_TIMEOUT_S = 0.02
+MAX_STRAGGLER_TIMEOUT_S = 0.3
 
 
 class KvManager:
@@ -23,46 +30,57 @@ class KvManager:
         self,
         start: StartGroup,
         generation_offset: int,
-        inventory: KvInventory,
+        recovery: BlockRecovery,
         workers: WorkerTable,
         replicas: ReplicaTable,
     ) -> None:
         generations = GenerationCounter(start.epoch, generation_offset, start.min_valid_generation)
-        self.blocks = BlockManager(inventory, generations, start.model_fingerprint)
+        recovery.set_generations(generations)
+        inventory = recovery.inventory
+        self.blocks = recovery.blocks
         self.block_size = inventory.block_size
         self._generations = generations
         self._inventory = inventory
         self._workers = workers
         self._replicas = replicas
-        self._block_scan: BlockScan | None = BlockScan(inventory, generations)
+        self._recovery = recovery
+        self._unroutable_at = 0.0
         self._unsent_copies: list[BlockCopy] = []
 
     @property
     def is_recovering(self) -> bool:
         """Whether the blocks that earlier terms left on the workers are still being collected."""
-        return self._block_scan is not None
+        return not self._recovery.is_finished
 
     @property
     def min_valid_generation(self) -> int:
         return self._generations.min_valid
 
     def try_finish_recovery(self, now: float, *, has_route: bool) -> BlocksAdopted | None:
-        """Build the block tree if enough replicas have reported, and return its summary."""
-        scan, has_all_inventories = self._block_scan, self._replicas.has_all_inventories
-        if scan is None:
+        """Complete the block tree if enough replicas have reported, and return its summary.
+
+        Once a route exists, the other replicas get as much time again as its own have needed.
+        """
+        if not has_route:
+            self._unroutable_at = now
             return None
-        scan.record_availability(now, has_route=has_route)
-        if not has_route or not (has_all_inventories or scan.has_timed_out(now)):
+        timeout_s = min(max(self._unroutable_at, MIN_STRAGGLER_TIMEOUT_S), MAX_STRAGGLER_TIMEOUT_S)
+        if not self._replicas.has_all_inventories and now < self._unroutable_at + timeout_s:
             return None
-        self._block_scan = None
-        return BlocksAdopted(self.blocks.adopt_blocks(scan.headers.values()))
+        for worker_id, block_states in self._recovery.finish_recovery().items():
+            if block_states and self._workers.is_connected(worker_id):
+                self._inventory.apply_states(worker_id, block_states)
+        return self.blocks.describe_adoption(self._recovery.sequences)
 
     # Sequences
 
     def allocate_sequence(self, sequence: Sequence, *, uses_cache: bool) -> int | None:
         """Give `sequence` its blocks. Return its cached token count, or None if it does not fit."""
         self.blocks.label_blocks(sequence)
-        match = self.blocks.index.match_prefix(sequence) if uses_cache else PrefixMatch([], None, 0)
+        match = PrefixMatch([], None, 0)
+        if uses_cache:
+            own_match = self.blocks.match_own_blocks(sequence)
+            match = own_match or self.blocks.index.match_prefix(sequence)
         if not self.blocks.can_allocate(sequence, match):
             return None
         for copy in self.blocks.allocate_sequence(sequence, match):
@@ -102,8 +120,6 @@ class KvManager:
         """Apply the headers of a whole inventory, which replaces all that the worker reported."""
         for header in headers:
             self._generations.exclude_generation(header.generation)
-        if self._block_scan:
-            self._block_scan.add_headers(headers)
         self._inventory.reset_worker(worker_id)
         for replica in self._replicas.list_hosted_replicas(worker_id):
             replica.record_inventory()

@@ -80,7 +80,7 @@ class AdmissionController:
         """Return why `session`, or else a new one, cannot run."""
         if session in self.running:
             return self.running[session].group.outage
-        return None if self._groups.is_taking_over else self._groups.describe_outage()
+        return None if self._groups.is_recovering else self._groups.describe_outage()
 
     def estimate_cached_tokens(self, session: Session) -> int:
         hashes = hash_prefixes(session, self._block_size)
@@ -198,6 +198,7 @@ class AdmissionController:
             group.affinity.count_adopted_blocks(tag)
             or group.affinity.count_cached_blocks(tag, hashes) >= required_count
             for group in self._groups.values()
+            if group.is_adopted
         )
 
     def _backfill_session(self, head: QueueEntry) -> bool:

@@ -2,12 +2,13 @@
 
 from collections.abc import Mapping, Sequence
 
-from splitserve.clock import TAKEOVER_GRACE_S, Clock
+from splitserve.clock import Clock
 from splitserve.placement.topology import GroupMode
 from splitserve.protocol.scheduler import GroupStatus
 from splitserve.sessions.admission.affinity import AffinityIndex
 from splitserve.sessions.admission.capacity import GroupCapacity
 
+RECOVERY_TIMEOUT_S = 3.0  # After this, a scheduler that has not found its KV is an outage.
 OUTAGE_GRACE_S = 2.0  # As long as the failure detector waits for a silent worker.
 
 
@@ -23,6 +24,7 @@ class GroupView:
         self.outage = GroupStatus().outage
         self.serving_at = 0.0  # When it last reported no outage.
         self.is_adopted = False
+        self.recovery_deadline = 0.0  # Until then, sessions wait for `is_adopted`.
         self.prefill_token_count = 0  # As reported, plus an estimate for the later assignments.
         self._modes = modes
 
@@ -65,9 +67,12 @@ class GroupViews(dict[int, GroupView]):
         self._clock = clock
 
     @property
-    def is_taking_over(self) -> bool:
-        is_early = self._clock.now < TAKEOVER_GRACE_S
-        return is_early and not all(group.is_adopted for group in self.values())
+    def is_recovering(self) -> bool:
+        """Whether a new scheduler is about to report KV that sessions may continue from."""
+        now = self._clock.now
+        return any(
+            not group.is_adopted and now < group.recovery_deadline for group in self.values()
+        )
 
     @property
     def is_outage_new(self) -> bool:
@@ -75,8 +80,12 @@ class GroupViews(dict[int, GroupView]):
         serving_at = max(group.serving_at for group in self.values() if group.is_active)
         return serving_at > 0 and self._clock.now < serving_at + OUTAGE_GRACE_S
 
-    def add_group(self, index: int) -> None:
-        self[index] = GroupView(index, self._modes, self._block_count, self._max_running)
+    def add_group(self, index: int, affinity: AffinityIndex | None) -> None:
+        group = GroupView(index, self._modes, self._block_count, self._max_running)
+        group.affinity = affinity or group.affinity
+        if index in self or self._clock.now == 0:  # A group that joins at run time has no KV.
+            group.recovery_deadline = self._clock.now + RECOVERY_TIMEOUT_S
+        self[index] = group
 
     def describe_outage(self) -> str | None:
         """Return why no group can take a new session."""

@@ -39,7 +39,7 @@ class PrefixRecovery:
     def is_in_progress(self) -> bool:
         """Whether a session whose prefix is not known to be cached should wait."""
         has_tags = self._is_loading or bool(self._tags)
-        return self._groups.is_taking_over or (has_tags and self._clock.now < self._wait_deadline)
+        return self._groups.is_recovering or (has_tags and self._clock.now < self._wait_deadline)
 
     def add_tags(self, tags: Iterable[int]) -> None:
         if new_tags := set(tags):
