@@ -13,6 +13,7 @@ class Timeouts:
 
     heartbeat_interval_s: float = 0.1  # Of polls, statuses, announcements and lease renewals.
     leader_s: float = 0.7  # The longest silence after which a standby replaces the coordinator.
+    journal_leader_s: float = 0.3  # The same on the journal, which has no pauses of its own.
     worker_down_s: float = 2.0  # Until a silent worker or link is down.
     log_stall_s: float = 2.0  # How long generation may run ahead of the last commit.
     request_hold_s: float = 5.0  # How long a request waits for a coordinator, or for the log.
@@ -63,6 +64,11 @@ class Timeouts:
     def process_silence_s(self) -> float:
         """Until a gateway abandons a silent coordinator, or a coordinator a silent scheduler."""
         return 15 * self.heartbeat_interval_s
+
+    @property
+    def shadowed_scheduler_s(self) -> float:
+        """Until a silent scheduler is replaced by a shadow that is ready, which costs little."""
+        return 3 * self.heartbeat_interval_s
 
     @property
     def leader_report_s(self) -> float:

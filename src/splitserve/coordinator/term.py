@@ -13,6 +13,7 @@ from splitserve.coordinator.core import CoordinatorCore
 from splitserve.coordinator.gateway_server import GatewayServer
 from splitserve.coordinator.schedulers.process_pool import GroupProcess
 from splitserve.coordinator.standby import Standby
+from splitserve.coordinator.takeover_timer import TakeoverTimer
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.membership.provisioning.worker_client import ClientContext, WorkerClients
 from splitserve.protocol.ids import StaleTermError
@@ -27,8 +28,7 @@ from splitserve.tokenlog.store import LogStore
 
 logger = logging.getLogger(__name__)
 
-PROGRESS_INTERVAL_S = 0.2
-PROGRESS_DURATION_S = 6.0
+TAKEOVER_LOG_DELAY_S = 3.0
 MIN_LOAD_INTERVAL_S = 0.025  # Each new session needs a lookup, so those of a burst share a request.
 # Admitting all sessions of a takeover in one event would delay the heartbeat past its timeout.
 LOAD_PAGE_SIZE = 256
@@ -66,7 +66,7 @@ class Term:
         self._groups: dict[int, GroupProcess] = {}
         self._requested_session_ids: list[str] = []
         self._has_requested_sessions = asyncio.Event()
-        self._elected_at, self._start_cpu_s = time.monotonic(), time.process_time()
+        self._timer = TakeoverTimer(time.monotonic()) if self._leadership.cluster_state else None
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def run(self) -> None:
@@ -104,8 +104,8 @@ class Term:
                 self._gateways.send_announcement()
                 tasks.create_task(self._send_ticks())
                 tasks.create_task(self._load_sessions())
-                if leadership.cluster_state:
-                    tasks.create_task(self._log_progress(self.core))
+                if self._timer:
+                    tasks.create_task(self._log_takeover(self._timer))
                 await self._failure
             finally:
                 self.core = None
@@ -131,6 +131,8 @@ class Term:
     def dispatch_event(self, event: events.Event) -> None:
         if self.core is None:
             return
+        if self._timer:
+            self._timer.record_event(event, time.monotonic())
         try:
             for effect in self.core.handle_event(event, time.monotonic()):
                 self._execute_effect(effect)
@@ -234,31 +236,10 @@ class Term:
         finally:
             self.core = None
 
-    async def _log_progress(self, core: CoordinatorCore) -> None:
-        """Log the phases of a takeover, until 99% of the sessions have started."""
-        sessions, admission = core.sessions, core.sessions.admission
-        elapsed_s, is_finished = 0.0, False
-        while elapsed_s < PROGRESS_DURATION_S and not is_finished:
-            await asyncio.sleep(PROGRESS_INTERVAL_S)
-            elapsed_s = time.monotonic() - self._elected_at
-            started_count = sum(item.is_confirmed for item in admission.running.values())
-            logger.info(
-                "%.2f s after the election (CPU %.2f s): %d workers ready, %d groups adopted; "
-                "%d sessions loading, %d queued, %d assigned, %d started; %d commits",
-                elapsed_s,
-                time.process_time() - self._start_cpu_s,
-                sum(replica.has_weights for replica in core.membership.list_replicas()),
-                sum(group.is_adopted for group in sessions.groups.values()),
-                sessions.table.loading_count,
-                admission.queued_count,
-                len(admission.running),
-                started_count,
-                self._log.counters["log_commits"],
-            )
-            total_count = (
-                sessions.table.loading_count + admission.queued_count + len(admission.running)
-            )
-            is_finished = started_count >= 0.99 * total_count and not sessions.groups.is_recovering
+    async def _log_takeover(self, timer: TakeoverTimer) -> None:
+        await asyncio.sleep(TAKEOVER_LOG_DELAY_S)
+        self._timer = None
+        logger.info("after the election: %s", timer.describe_phases() or "no worker has answered")
 
     async def _send_ticks(self) -> None:
         while True:

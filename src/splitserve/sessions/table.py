@@ -41,7 +41,6 @@ from splitserve.tokenlog.entries import StoredSession, TokensAppended
 logger = logging.getLogger(__name__)
 
 DETACH_TIMEOUT_S = 1.0  # A session stays loaded this long without a subscriber.
-PAUSE_TIMEOUT_S = 3.0  # An answer that waits this long for KV or capacity is reported as paused.
 CACHE_RETENTION_S = 300.0  # For `DeleteSession.keeps_cache`. A takeover erases such KV at once.
 QUEUE_FULL = "the session queue is full"
 
@@ -411,7 +410,7 @@ class SessionTable:
         if outage := self._admission.describe_outage(session):
             return outage
         stall_s = self._clock.now - self._deliveries[session.tag].progressed_at
-        if stall_s <= PAUSE_TIMEOUT_S or session.position == 0:
+        if stall_s <= self._clock.timeouts.session_pause_s or session.position == 0:
             return None
         if session in self._admission.running:
             return "rebuilding KV or waiting for a worker"

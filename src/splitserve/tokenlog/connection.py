@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 
 from splitserve.errors import UserError
 from splitserve.rpc.tls import Credentials
+from splitserve.timeouts import DEFAULT_TIMEOUTS
 from splitserve.tokenlog.election import TAKEOVER_TIMEOUT_S
 from splitserve.tokenlog.etcd.client import EtcdClient, format_url
 from splitserve.tokenlog.etcd.messages import Response
@@ -52,10 +53,11 @@ class LogConnector:
         self._credentials = None if is_plain_text else credentials
 
     def open_store(self, kind: StoreKind) -> AbstractAsyncContextManager[LogStore]:
-        arguments = self._cluster_name, self._credentials, TAKEOVER_TIMEOUT_S
+        arguments = self._cluster_name, self._credentials
         if kind is StoreKind.ETCD:
-            return open_etcd_store(self._urls, *arguments)
-        return QuorumStore([urlsplit(url).netloc for url in self._urls], *arguments)
+            return open_etcd_store(self._urls, *arguments, TAKEOVER_TIMEOUT_S)
+        addresses = [urlsplit(url).netloc for url in self._urls]
+        return QuorumStore(addresses, *arguments, DEFAULT_TIMEOUTS.journal_leader_s)
 
     async def detect_store(self) -> StoreKind:
         # A node starts the journal only when no log depends on etcd anymore.

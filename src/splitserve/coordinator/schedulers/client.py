@@ -16,10 +16,6 @@ from splitserve.protocol.scheduler import (
     LabelBlocks,
 )
 
-# With a shadow ready, a needless restart costs less than waiting would.
-SHADOWED_STATUS_TIMEOUT_S = 0.3
-STATUS_TIMEOUT_S = 1.5
-ADOPTION_TIMEOUT_S = 2 * STATUS_TIMEOUT_S  # Adopting a large pool is one long event.
 START_TIMEOUT_S = 20.0  # A group that joins at run time has no process yet.
 # After more restarts of one group's scheduler within the window, another host should try.
 MAX_RESTART_COUNT = 3
@@ -52,11 +48,11 @@ class SchedulerClient:
         if len(self._start_times) > MAX_RESTART_COUNT + 1:
             raise GroupFailedError(f"a scheduler has failed after {MAX_RESTART_COUNT} restarts")
         if shadow and shadow.is_ready:
-            self._timeout_s = STATUS_TIMEOUT_S
+            self._timeout_s = clock.timeouts.process_silence_s
 
     def has_timed_out(self, successor: ShadowClient | None) -> bool:
         is_shadowed = self._has_adopted and successor is not None and successor.is_ready
-        timeout_s = SHADOWED_STATUS_TIMEOUT_S if is_shadowed else self._timeout_s
+        timeout_s = self._clock.timeouts.shadowed_scheduler_s if is_shadowed else self._timeout_s
         return self._clock.now > self._reported_at + timeout_s
 
     def record_message(self, message: GroupEvent) -> None:
@@ -66,7 +62,8 @@ class SchedulerClient:
             self.status = replace(message, counters=counters)  # They count from the election.
         elif isinstance(message, BlocksAdopted):
             self._has_adopted = True
-        self._timeout_s = STATUS_TIMEOUT_S if self._has_adopted else ADOPTION_TIMEOUT_S
+        # Adopting whole inventories takes a few long events.
+        self._timeout_s = self._clock.timeouts.process_silence_s * (1 if self._has_adopted else 2)
 
     def compress_command(self, command: GroupCommand) -> GroupCommand:
         return self._shadow.compress_command(command) if self._shadow else command

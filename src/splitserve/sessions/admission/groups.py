@@ -8,7 +8,6 @@ from splitserve.protocol.scheduler import GroupStatus
 from splitserve.sessions.admission.affinity import AffinityIndex
 from splitserve.sessions.admission.capacity import GroupCapacity
 
-RECOVERY_TIMEOUT_S = 3.0  # After this, a scheduler that has not found its KV is an outage.
 OUTAGE_GRACE_S = 2.0  # As long as the failure detector waits for a silent worker.
 
 
@@ -84,7 +83,7 @@ class GroupViews(dict[int, GroupView]):
         group = GroupView(index, self._modes, self._block_count, self._max_running)
         group.affinity = affinity or group.affinity
         if index in self or self._clock.now == 0:  # A group that joins at run time has no KV.
-            group.recovery_deadline = self._clock.now + RECOVERY_TIMEOUT_S
+            group.recovery_deadline = self._clock.now + self._clock.timeouts.takeover_grace_s
         self[index] = group
 
     def describe_outage(self) -> str | None:
