@@ -14,7 +14,6 @@ from functools import partial
 import numpy as np
 import typer
 
-from benchmarks.scheduler_model import World
 from splitserve.bench.workload import WORKLOADS, TurnPlanner
 from splitserve.coordinator.interface import GatewayMessage
 from splitserve.protocol import session as messages
@@ -22,6 +21,7 @@ from splitserve.settings import Settings
 from splitserve.tensor.sampling import SamplingParams
 from tests.simulation.engine import Process
 from tests.simulation.model import VOCAB_SIZE
+from tests.simulation.roverlake import RoverlakeWorld
 
 OVERHEAD_S = 0.0017  # Per message, as between separate machines.
 RECONNECTION_S = 0.03
@@ -106,7 +106,7 @@ def run_model(
     seed: int = 51,
 ):
     logging.disable()
-    world = World(seed, OVERHEAD_S, Settings(max_running=max_running), group_count)
+    world = RoverlakeWorld(seed, OVERHEAD_S, Settings(max_running=max_running), group_count)
     world.wait_until_healthy()
     planner = TurnPlanner(WORKLOADS["skewed"], seed, VOCAB_SIZE, session_count, token_offset=0)
     gaps = defaultdict(list)

@@ -15,22 +15,16 @@ from collections import Counter
 import msgspec
 import typer
 
-from benchmarks.scheduler_model import FRAME_OVERHEAD_BYTES, Users, World
 from splitserve.coordinator.core import CoordinatorCore
 from splitserve.coordinator.gateway_server import GatewayServer
 from splitserve.protocol.session import Announcement
 from splitserve.scheduler.core import SchedulerCore
 from splitserve.settings import Settings
 from splitserve.timeouts import DEFAULT_TIMEOUTS
-from splitserve.tokenlog import log as token_log
-from splitserve.tokenlog.catalog import Catalog
-from splitserve.tokenlog.entries import EpochAdvanced
-from splitserve.tokenlog.keys import KeySpace
-from splitserve.tokenlog.records import LeaderRecord
+from splitserve.tokenlog.store import Put
 from splitserve.tokenlog.writer import CHECKPOINT_INTERVAL_S, LogWriter
 from splitserve.worker.core import WorkerCore
-from tests.simulation.coordinator import SimulatedCoordinator
-from tests.simulation.log import SimulatedLog
+from tests.simulation.roverlake import FRAME_OVERHEAD_BYTES, RoverlakeWorld, Users
 
 OVERHEAD_S = 0.0017  # Per message, as between separate machines.
 WARM_UP_S = 3
@@ -70,37 +64,15 @@ def count_messages(send):
     return send_and_count
 
 
-class CountingLog(SimulatedLog):
-    """Builds the real transactions. Unlike etcd, it commits any backlog at once."""
+def count_transactions(apply_transaction):
+    def apply_and_count(operations):
+        message_counts["coordinator to log, transaction"] += 1
+        message_counts["coordinator to log, operation"] += len(operations)
+        values = [operation.value for operation in operations if isinstance(operation, Put)]
+        byte_counts["coordinator to log, operation"] += sum(map(len, values))
+        apply_transaction(operations)
 
-    def __init__(self, world):
-        vars(self).update(vars(world.log))
-        self._writer = LogWriter(KeySpace("default"), LeaderRecord("", "", 0, 0, 0), Catalog(3600))
-        self._writer.is_recovered = True
-        self._batch_time = 0.0
-        self._interval_s = token_log.MIN_COMMIT_INTERVAL_S
-
-    def draw_delay(self):
-        return self._interval_s
-
-    def commit_entries(self, term, entries):
-        if term == self.term:
-            self.write_entries([entry for entry in entries if not isinstance(entry, EpochAdvanced)])
-        return super().commit_entries(term, entries)
-
-    def write_entries(self, entries):
-        self._writer.enqueue_entries(entries)
-        token_count, has_backlog = 0, True
-        while has_backlog:
-            batch = self._writer.build_batch(self._engine.now - self._batch_time, lambda tag: True)
-            self._batch_time = self._engine.now
-            self._writer.complete_batch(batch)
-            message_counts["coordinator to log, transaction"] += 1
-            message_counts["coordinator to log, operation"] += len(batch.operations)
-            byte_counts["coordinator to log, operation"] += batch.byte_count
-            token_count += len(batch.tokens.tags)
-            has_backlog = batch.has_backlog or batch.has_maintenance
-        self._interval_s = token_log.get_commit_interval(token_count)
+    return apply_and_count
 
 
 class GatewayConnection:
@@ -126,7 +98,7 @@ def measure_load(world):
         collection.clear()
     duration_s = CHECKPOINT_INTERVAL_S
     world.engine.run_for(duration_s)
-    gaps_s = [gap_s for users in world.clients for _, gap_s in users.gaps]
+    gaps_s = [gap_s for users in world.clients for gaps in users.gaps.values() for gap_s in gaps]
     token_count = len(gaps_s)
     print(f"  {token_count / duration_s:,.0f} tokens/s, longest gap {1000 * max(gaps_s):.0f} ms")
     for role, cpu_s in sorted(cpu_times.items()):
@@ -146,9 +118,7 @@ def measure_takeover(world):
     world.leader.kill()
     world.engine.run_for(0.1)
     cpu_times.clear()
-    world.leader = SimulatedCoordinator(world)
-    for users in world.clients:
-        users.repeat_commands()
+    world.replace_leader()
     world.engine.run_for(TAKEOVER_S)
     running_count = len(world.leader.core.sessions.admission.running)
     print(
@@ -161,14 +131,14 @@ def run_model(group_counts: list[int]):
     gc.disable()  # A collection would scan every simulated node, and be charged to one.
     charge_calls("main core", CoordinatorCore)
     charge_calls("main announcements", GatewayServer, "send_announcement")
-    charge_calls("main log writer", CountingLog, "write_entries")
+    charge_calls("main log writer", LogWriter, "enqueue_entries", "build_batch", "complete_batch")
     charge_calls("groups", SchedulerCore)
     charge_calls("workers", WorkerCore)
     for group_count in group_counts:
         print(f"{group_count} groups", flush=True)
         links.clear()
-        world = World(1, OVERHEAD_S, Settings(), group_count)
-        world.log = CountingLog(world)
+        world = RoverlakeWorld(1, OVERHEAD_S, Settings(), group_count)
+        world.store.apply_transaction = count_transactions(world.store.apply_transaction)
         world.network.send_message = count_messages(world.network.send_message)
         world.network.send_reliably = count_messages(world.network.send_reliably)
         world.wait_until_healthy()

@@ -1,7 +1,7 @@
-"""Runs one term of the production coordinator core."""
+"""Runs the production election, and then one term of the coordinator core and the token log."""
 
+import asyncio
 import math
-from copy import deepcopy
 from dataclasses import dataclass
 from typing import assert_never
 
@@ -20,11 +20,17 @@ from splitserve.membership.events import (
 from splitserve.protocol.ids import StaleTermError
 from splitserve.protocol.worker import Hello
 from splitserve.sessions.effects import LoadSession, LoadTags, SendToGateway
+from splitserve.tokenlog.election import win_election
 from splitserve.tokenlog.entries import EpochAdvanced
+from splitserve.tokenlog.log import TokenLog
+from splitserve.tokenlog.store import LeadershipLostError
 from splitserve.worker.interface import CommandError
 from tests.simulation.engine import Process, check_promise
+from tests.simulation.event_loop import ProcessEventLoop
 from tests.simulation.group import SimulatedGroup
 from tests.simulation.model import VOCAB_SIZE
+
+RETENTION_S = 3600
 
 
 @dataclass(eq=False)
@@ -44,17 +50,37 @@ class DeviceConnection:
 
 
 class SimulatedCoordinator(Process):
+    """A standby until it is elected. It implements the log's `LogListener`."""
+
     def __init__(self, world):
         super().__init__(world.engine, "coordinator")
         self.world = world
-        self.term = world.log.start_term()
         self.groups = {}
-        self._nonce = world.log.election_count
+        self.should_take_over = False  # If set, it does not wait for the leader timeout.
         self._connections = {}
-        self._entries = []
-        self._committed_count = 0
-        self._is_committing = False
-        record = decode_cluster_record(world.log.cluster_state)
+        self._requested_session_ids = []
+        self._loop = ProcessEventLoop(self)
+        self._loop.start_task(self._serve_term())
+
+    async def _serve_term(self):
+        world, timeouts = self.world, self.world.settings.timeouts
+        election = await win_election(
+            world.store, self.name, lambda: self.should_take_over, min_epoch=world.min_epoch
+        )
+        self._log = TokenLog(
+            world.store, election, self, RETENTION_S, timeouts=timeouts, get_time=self._loop.time
+        )
+        self._start_core(election.leadership)
+        world.set_leader(self)
+        try:
+            await self._log.run()
+        except LeadershipLostError:
+            self.kill()
+
+    def _start_core(self, leadership):
+        self.term = leadership.epoch
+        self._nonce = leadership.record.nonce
+        record = decode_cluster_record(leadership.cluster_state)
         self._join_epochs = {
             worker_id: worker.join_epoch or self.term
             for worker_id, worker in enumerate(record.workers)
@@ -64,13 +90,12 @@ class SimulatedCoordinator(Process):
             record,
             self.term,
             VOCAB_SIZE,
-            world.settings,
+            self.world.settings,
             self.reserve_log_space,
             self.engine.now,
         )
         self.call_repeatedly(TICK_INTERVAL_S, lambda: self.dispatch_event(events.Tick()))
         self.call_repeatedly(0.1, self._open_connections)
-        self.call_repeatedly(0.2, self._start_commit)
 
     def dispatch_event(self, event):
         try:
@@ -114,7 +139,7 @@ class SimulatedCoordinator(Process):
                     Hello("cluster", self.term, self._nonce), has_coordinator=False
                 )
             except StaleTermError as error:
-                self.world.log.min_epoch = error.epoch + 1
+                self.world.restart_standby(min_epoch=error.epoch + 1)
                 self.kill()
                 return
             except CommandError:
@@ -125,24 +150,16 @@ class SimulatedCoordinator(Process):
             self.world.device_connections[worker] = self._connections[worker_id]
             self.dispatch_event(WorkerConnected(worker_id, worker.incarnation, 1))
 
-    def _start_commit(self):
-        def commit_entries(entries):
-            is_leader = self.world.log.commit_entries(self.term, entries)
-            self.call_later(0.001, finish_commit, is_leader, len(entries))
+    # `LogListener`
 
-        def finish_commit(is_leader, entry_count):
-            self._is_committing = False
-            if not is_leader:
-                self.kill()
-            else:
-                self._committed_count += entry_count
-                self.dispatch_event(events.EntriesCommitted(self._committed_count))
-                self.append_entries([])
+    def handle_commit(self, entry_count, deferred_tags):
+        self.dispatch_event(events.EntriesCommitted(entry_count, deferred_tags))
 
-        if not self._is_committing:
-            self._is_committing = True
-            self.engine.call_later(self.world.log.draw_delay(), commit_entries, self._entries)
-            self._entries = []
+    def handle_expiry(self, tags):
+        self.dispatch_event(events.SessionsExpired(tags))
+
+    def is_session_loaded(self, tag):
+        return self.core.sessions.table.is_loaded(tag)
 
     # The core's effects
 
@@ -200,7 +217,7 @@ class SimulatedCoordinator(Process):
                         worker,
                         self,
                         report_progress,
-                        KvPoolReady(worker_id, handle, "graph"),
+                        KvPoolReady(worker_id, handle),
                     )
                     arguments = worker, self, report_progress, WeightsReady(worker_id)
                     worker.call_later(self.world.rng.uniform(0, 0.2), send, *arguments)
@@ -236,24 +253,25 @@ class SimulatedCoordinator(Process):
                 self._join_epochs = {
                     i: self._join_epochs.get(i, entry.epoch) for i, w in workers if w.is_member
                 }
-        self._entries += entries
-        if self._entries:
-            self._start_commit()
+        self._log.append_entries(entries)
 
     def load_session(self, session_id):
-        def read_session():
-            session = deepcopy(self.world.log.find_session(session_id))
-            sessions = {session_id: session} if session else {}
-            self.dispatch_event(events.SessionsLoaded([session_id], sessions))
+        async def load_sessions():
+            session_ids, self._requested_session_ids = self._requested_session_ids, []
+            sessions = await self._log.load_sessions(session_ids)
+            self.dispatch_event(events.SessionsLoaded(session_ids, sessions))
 
-        self.call_later(self.world.log.draw_delay(), read_session)
+        if not self._requested_session_ids:
+            self._loop.start_task(load_sessions())
+        self._requested_session_ids.append(session_id)
 
     def reserve_log_space(self, request):
-        return None  # The simulated log has no quota.
+        return None  # The simulated store has no quota.
 
     def load_tags(self, tags):
-        log = self.world.log
-        self.call_later(
-            log.draw_delay() + self.world.rng.uniform(0, 0.2),
-            lambda: self.dispatch_event(events.TagsLoaded(tags, log.read_tags(tags))),
-        )
+        async def load_sessions():
+            await asyncio.sleep(self.world.rng.uniform(0, 0.2))
+            sessions = await self._log.load_tagged_sessions(tags)
+            self.dispatch_event(events.TagsLoaded(tags, sessions))
+
+        self._loop.start_task(load_sessions())

@@ -1,82 +1,87 @@
-"""A model of the token log: linearizable, fenced by term, and sometimes without a quorum."""
+"""What the token log durably holds, decoded from its transactions apart from the writer's state."""
 
-from copy import deepcopy
-
-from splitserve.tokenlog.entries import (
-    EpochAdvanced,
-    SessionDeleted,
-    SessionFinished,
-    SessionOpened,
-    StoredSession,
-    TokensAppended,
+from splitserve.tokenlog.chunks import unpack_chunk
+from splitserve.tokenlog.keys import KeySpace, parse_key_suffix
+from splitserve.tokenlog.reader import assemble_session
+from splitserve.tokenlog.records import (
+    BatchRecord,
+    ChunkRecord,
+    HeaderRecord,
+    IndexRecord,
+    LeaderRecord,
+    Segment,
+    StateRecord,
+    decode_record,
 )
+from splitserve.tokenlog.store import Put
+from splitserve.tokenlog.tail import unpack_tokens
 from tests.simulation.engine import check_promise
 
+CLUSTER_NAME = "cluster"
+KEYS = KeySpace(CLUSTER_NAME)
+HEADER_SUFFIX = b"/header"
 
-class SimulatedLog:
-    def __init__(self, engine, rng, cluster_state):
-        self.cluster_state = cluster_state
-        self.term = self.epoch = 0
-        self.min_epoch = 1  # As the next candidate requests.
-        self.election_count = 0
-        self.written_at = -1.0
-        self.unavailable_until = 0.0
-        self.sessions = {}
-        self._engine = engine
-        self._rng = rng
-        self._tags = {}
 
-    def draw_delay(self):
-        return max(self.unavailable_until - self._engine.now, 0) + self._rng.uniform(0.001, 0.01)
-
-    def start_term(self):
-        self.term = self.epoch = max(self.epoch + 1, self.min_epoch)
-        self.election_count += 1
-        self.written_at = self._engine.now
-        return self.term
-
-    def create_backup(self):
-        return deepcopy((self.epoch, self.cluster_state, self.sessions, self._tags))
-
-    def restore_backup(self, backup):
-        """Lose everything that was committed since `backup`, elections included."""
-        self.epoch, self.cluster_state, self.sessions, self._tags = deepcopy(backup)
-        self.term, self.min_epoch, self.written_at = None, 1, self._engine.now
+class LogContents:
+    def __init__(self):
+        self.cluster_state = None
+        self.sessions = {}  # By tag.
+        self._leader = None
+        self._tags = {}  # By session id.
 
     def find_session(self, session_id):
         return self.sessions.get(self._tags.get(session_id))
 
-    def read_tags(self, tags):
-        return [deepcopy(self.sessions[tag]) for tag in tags if tag in self.sessions]
+    def apply_transaction(self, operations, items):
+        """`items` is the store's map, which already has the effects of `operations`."""
 
-    def commit_entries(self, term, entries):
-        if term != self.term:
-            return False
-        self.written_at = self._engine.now
-        for entry in entries:
-            self._apply_entry(entry)
-        return True
+        def read_record(key, record_type):
+            return decode_record(key, items.find_item(key, items.revision).value, record_type)
 
-    def _append_token(self, tag, position, token_id, logprobs):
-        session = self.sessions[tag]
-        session.token_ids.append(token_id)
-        session.logprobs += logprobs or b""
-        check_promise(position == len(session.token_ids), "P1: a logged position is wrong")
-        check_promise(not session.finish_reason, "P1: a token followed the finish")
+        keys = [operation.key for operation in operations if isinstance(operation, Put)]
+        batches = [read_record(k, BatchRecord) for k in keys if k.startswith(KEYS.batch_prefix)]
+        removed_tags = [tag for batch in batches for tag in batch.removed_tags]
+        for key in keys:
+            if key == KEYS.leader:
+                self._apply_leader(read_record(key, LeaderRecord), KEYS.state in keys)
+            elif key == KEYS.state:
+                self.cluster_state = read_record(key, StateRecord).cluster_state
+            elif key.endswith(HEADER_SUFFIX):
+                self._add_session(_read_session(key, read_record), removed_tags)
+        for batch in batches:
+            self._apply_batch(batch)
 
-    def _apply_entry(self, entry):
-        match entry:
-            case EpochAdvanced(epoch, cluster_state):
-                check_promise(epoch == self.epoch + 1, "an epoch was repeated or skipped")
-                self.epoch, self.cluster_state = epoch, cluster_state
-            case SessionOpened(tag, request, cached_count):
-                check_promise(not self.find_session(request.session_id), "a session opened twice")
-                self.sessions[tag] = StoredSession(tag, request, cached_count, [], None)
-                self._tags[request.session_id] = tag
-            case TokensAppended():
-                for row in entry.iterate_rows():
-                    self._append_token(*row)
-            case SessionFinished(tag, reason):
-                self.sessions[tag].finish_reason = reason
-            case SessionDeleted(tag):
-                del self.sessions[tag]
+    def _apply_leader(self, leader, has_new_state):
+        previous, self._leader = self._leader, leader
+        if previous and previous.nonce == leader.nonce:
+            is_expected = leader.epoch == previous.epoch + has_new_state
+        else:
+            is_expected = not previous or leader.epoch > previous.epoch
+        check_promise(is_expected, "an epoch was repeated or skipped")
+
+    def _add_session(self, session, removed_tags):
+        previous = self.find_session(session.request.session_id)
+        check_promise(not previous or previous.tag in removed_tags, "a session opened twice")
+        self.sessions[session.tag] = session
+        self._tags[session.request.session_id] = session.tag
+
+    def _apply_batch(self, batch):
+        for tag, position, token_id in unpack_tokens(batch.token_planes).tolist():
+            session = self.sessions[tag]
+            session.token_ids.append(token_id)
+            check_promise(position == len(session.token_ids), "P1: a logged position is wrong")
+            check_promise(not session.finish_reason, "P1: a token followed the finish")
+        for tag, logprobs in batch.logprobs.items():
+            self.sessions[tag].logprobs += logprobs
+        for segment in batch.segments:
+            self.sessions[segment.tag].finish_reason = segment.finish_reason
+        for tag in batch.removed_tags:
+            del self.sessions[tag]
+
+
+def _read_session(header_key, read_record):
+    tag = int.from_bytes(parse_key_suffix(header_key.removesuffix(HEADER_SUFFIX)))
+    digests = read_record(KEYS.get_index_key(tag), IndexRecord).split_digests()
+    chunks = [read_record(KEYS.get_chunk_key(digest), ChunkRecord) for digest in digests]
+    prompt = b"".join(map(unpack_chunk, chunks))
+    return assemble_session(read_record(header_key, HeaderRecord), prompt, Segment(tag))

@@ -1,13 +1,9 @@
 """A schedule in which the log loses its latest terms, while the workers keep their KV."""
 
-import numpy as np
-from xxhash import xxh3_64_intdigest
-
 from splitserve.placement.replication import Replication
 from splitserve.protocol.session import GetSession
-from splitserve.worker.kv.blocks import SealedBlock
 from tests.simulation.client import SimulatedClient
-from tests.simulation.model import BLOCK_SIZE, generate_reference
+from tests.simulation.model import generate_reference
 from tests.simulation.scenarios import WORKER_FAULTS, disturb_network, kill_coordinator
 from tests.simulation.worker import SimulatedWorker
 from tests.simulation.world import World
@@ -20,21 +16,13 @@ class RestoringWorker(SimulatedWorker):
         super().__init__(world, worker_id)
         self._checkpoints = {}  # By pool handle.
         if previous and (replica := previous.core.replica):
-            table = replica.cache.table
-            self._checkpoints[replica.cache.handle] = [
-                (header, previous.device.read_kv(np.array([[block, 0, BLOCK_SIZE]])))
-                for block, header in table.headers.items()
-                if table.get_valid_length(block, header.generation) == BLOCK_SIZE
-            ]
+            self._checkpoints[replica.cache.handle] = previous.save_blocks()
 
     def assign_slot(self, *arguments):
         super().assign_slot(*arguments)
         checkpoints, self._checkpoints = self._checkpoints, {}
         if replica := self.core.replica:
-            for header, data in checkpoints.get(replica.cache.handle, ()):
-                list(
-                    replica.cache.restore_block(SealedBlock(header, xxh3_64_intdigest(data)), data)
-                )
+            self.restore_blocks(checkpoints.get(replica.cache.handle, ()))
 
 
 class ResumingClient(SimulatedClient):
@@ -60,7 +48,8 @@ class ResumingClient(SimulatedClient):
 
 def roll_back_log(world, backup):
     world.leader.kill()
-    world.log.restore_backup(backup)
+    world.store.restore_backup(backup)
+    world.restart_standby(min_epoch=1)
     world.clients = [ResumingClient(world, *item) for item in enumerate(world.clients)]
 
 
@@ -86,7 +75,7 @@ def run_log_rollbacks(seed, replication=Replication.STREAM):
     rng = world.rng
     world.start_clients()
     world.engine.run_for(rng.choice([0, 0.5]))
-    backup = world.log.create_backup()
+    backup = world.store.create_backup()
     world.leader.kill()
     for _ in range(rng.randint(1, 2)):
         world.engine.run_for(rng.uniform(1.5, 3))

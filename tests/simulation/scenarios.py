@@ -9,6 +9,7 @@ from functools import partial
 from splitserve.placement.replication import Replication
 from splitserve.protocol.session import ChangeGroup
 from tests.simulation.engine import check_promise
+from tests.simulation.event_loop import close_event_loops
 from tests.simulation.world import World
 
 SINGLE_FAULT_STALL_S = 1.0
@@ -72,7 +73,9 @@ def pause_coordinator_process(world, worker, duration_s):
 
 
 def stop_log(world, worker, duration_s):
-    world.log.unavailable_until = max(world.log.unavailable_until, world.engine.now + duration_s)
+    world.store.unavailable_until = max(
+        world.store.unavailable_until, world.engine.now + duration_s
+    )
 
 
 def lose_power(world, worker, duration_s):
@@ -111,12 +114,17 @@ OTHER_FAULTS = [
     change_worker,
     change_group,
 ]
-DURATIONS_S = [0.02, 0.1, 0.5, 1.5, 4, 6]
+DURATIONS_S = [0.02, 0.1, 0.5, 1.5, 4]
 
 
-def run_overlapping_faults(seed, replication):
+def draw_duration(world):
+    eviction_s = world.settings.timeouts.worker_down_s + world.settings.timeouts.eviction_s
+    return world.rng.choice([*DURATIONS_S, eviction_s + 3])
+
+
+def run_overlapping_faults(seed, replication, **options):
     """Any faults at any time: no promise may break, and everything recovers afterwards."""
-    world = World(seed, replication)
+    world = World(seed, replication, **options)
     rng = world.rng
     world.start_clients()
     # A subset per seed reaches deeper states than the same mixture every time.
@@ -126,7 +134,7 @@ def run_overlapping_faults(seed, replication):
     healed_at = 0
     for _ in range(rng.randint(4, 14)):
         world.engine.run_for(rng.choice([0.003, 0.03, 0.3, 1, 2]))
-        duration_s = rng.choice(DURATIONS_S)
+        duration_s = draw_duration(world)
         rng.choice(faults)(world, rng.choice(world.workers), duration_s)
         healed_at = max(healed_at, world.engine.now + duration_s)
     world.engine.run_for(healed_at - world.engine.now + 1.5)
@@ -137,15 +145,15 @@ def run_overlapping_faults(seed, replication):
     return world
 
 
-def run_single_faults(seed, replication):
+def run_single_faults(seed, replication, **options):
     """One worker fault at a time, with a replica: no refusal, and only short stalls."""
-    world = World(seed, replication, copy_counts=(2, 2, 3))
+    world = World(seed, replication, copy_counts=(2, 2, 3), **options)
     rng = world.rng
     world.start_clients()
     for _ in range(2):
         world.engine.run_for(rng.uniform(0.5, 1))
         world.wait_until_healthy()
-        duration_s = rng.choice(DURATIONS_S)
+        duration_s = draw_duration(world)
         fault = rng.choice(WORKER_FAULTS)
         fault(world, rng.choice(world.workers), duration_s)
         world.engine.run_for(duration_s + 0.3)
@@ -156,9 +164,13 @@ def run_single_faults(seed, replication):
     return world
 
 
-def run_seed(seed, replication=Replication.STREAM):
+def run_seed(seed, replication=Replication.STREAM, **options):
     is_single = seed % 4 == 0 and replication != Replication.REPLAY  # Replay has no stall limit.
-    return (run_single_faults if is_single else run_overlapping_faults)(seed, replication)
+    run_faults = run_single_faults if is_single else run_overlapping_faults
+    try:
+        return run_faults(seed, replication, **options)
+    finally:
+        close_event_loops()
 
 
 def summarize_seed(replication, seed):

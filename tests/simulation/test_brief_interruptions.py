@@ -7,8 +7,7 @@ import pytest
 from splitserve.protocol.session import GetSession, SessionSnapshot, Unsubscribe
 from splitserve.sessions.admission.controller import RESERVATION_DURATION_S
 from splitserve.sessions.admission.groups import OUTAGE_GRACE_S
-from tests.simulation.test_group_races import replace_coordinator, start_session
-from tests.simulation.test_scripted_faults import RecordingGateway, create_world
+from tests.simulation.harness import RecordingGateway, create_world, start_session
 
 
 @pytest.mark.parametrize("max_running", [1, 100], ids=["slots are full", "blocks are full"])
@@ -20,7 +19,7 @@ def test_stopped_answer_keeps_its_capacity_only_briefly(max_running):
 
     world = create_world(2)
     world.settings = dataclasses.replace(world.settings, max_running=max_running)
-    replace_coordinator(world)
+    world.replace_leader()
     gateway, _ = start_session(world)
     for worker in world.workers:  # So that no answer finishes.
         worker.slow_until = world.engine.now + 10

@@ -12,8 +12,8 @@ from splitserve.tensor.sampling import SamplingParams
 from splitserve.worker.execution import constraints
 from splitserve.worker.execution.chained_steps import ChainedSteps
 from tests.simulation import client, scenarios, worker
+from tests.simulation.harness import RecordingGateway
 from tests.simulation.model import generate_reference
-from tests.simulation.test_scripted_faults import RecordingGateway
 from tests.simulation.world import World
 
 

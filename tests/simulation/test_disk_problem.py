@@ -1,5 +1,5 @@
 from splitserve.protocol.worker import Report
-from tests.simulation.test_scripted_faults import create_world
+from tests.simulation.harness import create_world
 
 
 def test_status_names_a_disk_problem_until_it_ends():

@@ -17,22 +17,8 @@ from splitserve.protocol.session import (
 from splitserve.rpc.frame import MAX_BODY_SIZE
 from splitserve.tensor.sampling import SamplingParams
 from tests.simulation.coordinator import SimulatedCoordinator
-from tests.simulation.test_scripted_faults import RecordingGateway, create_world
+from tests.simulation.harness import RecordingGateway, create_world, start_session
 from tests.simulation.world import World
-
-
-def start_session(world):
-    """Return the gateway and the index of the session's group, after its first token."""
-    gateway = RecordingGateway(world)
-    gateway.open_session(0)
-    while not gateway.token_times:
-        world.engine.run_for(0.001)
-    return gateway, next(iter(world.leader.core.sessions.admission.running.values())).group.index
-
-
-def replace_coordinator(world):
-    world.leader.kill()
-    world.leader = SimulatedCoordinator(world)
 
 
 def test_resumed_session_avoids_its_removed_group():
@@ -40,7 +26,7 @@ def test_resumed_session_avoids_its_removed_group():
     gateway, index = start_session(world)
     gateway.send_command(Unsubscribe(0))
     world.engine.run_for(2)
-    replace_coordinator(world)
+    world.replace_leader()
     world.engine.run_for(10)
     gateway.send_command(GetSession(1, "0", "tenant", subscribe=False))
     world.engine.run_for(0.3)
@@ -87,6 +73,8 @@ def test_takeover_of_large_requests_stays_within_the_frame_limit(monkeypatch):
 
     send_to_group = SimulatedCoordinator.send_to_group
     monkeypatch.setattr(SimulatedCoordinator, "send_to_group", check_size)
+    # Five such requests stand for hundreds of the size that the log accepts.
+    monkeypatch.setattr("splitserve.tokenlog.writer.MAX_RECORD_SIZE", MAX_BODY_SIZE)
     world = create_world(2)
     gateway, metadata = RecordingGateway(world), bytes(MAX_BODY_SIZE // 5)
     for index in range(5):
@@ -94,7 +82,7 @@ def test_takeover_of_large_requests_stays_within_the_frame_limit(monkeypatch):
         request = SessionRequest(str(index), "tenant", prompt, SamplingParams(), 100, (), metadata)
         gateway.send_command(OpenSession(index, request))
     world.engine.run_for(0.3)
-    replace_coordinator(world)
+    world.replace_leader()
     for index in range(5):
         gateway.send_command(GetSession(10 + index, str(index), "tenant", subscribe=True))
     world.engine.run_for(20)

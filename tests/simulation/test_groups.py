@@ -8,9 +8,8 @@ import pytest
 from splitserve.placement.replication import Replication
 from splitserve.protocol.session import Accepted, ChangeGroup, OpenSession, SessionRequest
 from splitserve.tensor.sampling import SamplingParams
+from tests.simulation.harness import RecordingGateway, measure_token_rate
 from tests.simulation.model import BLOCK_SIZE, VOCAB_SIZE
-from tests.simulation.test_permanent_faults import measure_token_rate
-from tests.simulation.test_scripted_faults import RecordingGateway
 from tests.simulation.world import World
 
 
@@ -42,7 +41,6 @@ def list_group_states(world):
 @pytest.mark.parametrize("has_takeover", [False, True])
 def test_next_turn_runs_in_the_group_that_has_its_prefix(world, has_takeover):
     gateway = RecordingGateway(world)
-    gateway.repeat_command = gateway.report_pause = lambda: None
     prompts = [world.rng.choices(range(VOCAB_SIZE), k=100) for _ in range(6)]
     for channel, prompt in enumerate(prompts):
         open_session(gateway, channel, prompt)

@@ -54,7 +54,7 @@ def run_late_checkpoints():
     for seed in SCRIPTED_SEEDS:
         world = World(seed, Replication.STREAM, copy_counts=(2,), group_counts=(1,))
         world.wait_until_healthy()
-        backup = world.log.create_backup()
+        backup = world.store.create_backup()
         world.leader.kill()
         world.engine.run_for(1.5)
         world.start_clients()

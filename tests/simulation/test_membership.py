@@ -5,8 +5,7 @@ import pytest
 from splitserve.membership.events import WeightsReady
 from splitserve.placement.replication import Replication
 from splitserve.protocol.worker import Configure
-from tests.simulation.test_permanent_faults import measure_token_rate, start_world
-from tests.simulation.test_scripted_faults import create_world
+from tests.simulation.harness import create_world, measure_token_rate, start_world
 from tests.simulation.world import World
 
 

@@ -3,21 +3,8 @@
 from splitserve.membership.events import WeightsReady, WorkerDisconnected
 from splitserve.tensor.device import DeviceError
 from splitserve.worker.interface import RunResult
+from tests.simulation.harness import measure_token_rate, start_world
 from tests.simulation.scenarios import SINGLE_FAULT_STALL_S
-from tests.simulation.test_scripted_faults import create_world
-
-
-def start_world():
-    world = create_world(copy_count=2, has_spare=True)
-    world.start_clients()
-    world.engine.run_for(1)
-    return world
-
-
-def measure_token_rate(world, duration_s):
-    token_count = sum(client.token_count for client in world.clients)
-    world.engine.run_for(duration_s)
-    return (sum(client.token_count for client in world.clients) - token_count) / duration_s
 
 
 def test_device_that_fails_every_step_is_avoided():

@@ -12,9 +12,9 @@ from splitserve.tensor.device import DeviceError
 from splitserve.tensor.sampling import HEADER_BYTES, SamplingParams
 from splitserve.worker.interface import RunResult
 from tests.simulation.client import SimulatedClient
+from tests.simulation.harness import RecordingGateway, create_world
 from tests.simulation.model import generate_reference
 from tests.simulation.scenarios import SINGLE_FAULT_STALL_S
-from tests.simulation.test_scripted_faults import RecordingGateway, create_world
 from tests.simulation.world import World
 
 FAILING_SAMPLING = SamplingParams(temperature=0.25, seed=13)

@@ -15,16 +15,15 @@ from splitserve.protocol.session import (
     hash_request,
 )
 from splitserve.tensor.sampling import SamplingParams
+from tests.simulation.harness import RecordingGateway, create_world
 from tests.simulation.model import VOCAB_SIZE
-from tests.simulation.test_group_races import replace_coordinator
-from tests.simulation.test_scripted_faults import RecordingGateway, create_world
 
 
 def start_slow_cluster(**settings):
     """Return a world with 96 blocks, in which 100 tokens take over 8 s, and its gateway."""
     world = create_world(copy_count=1)
     world.settings = dataclasses.replace(world.settings, **settings)
-    replace_coordinator(world)
+    world.replace_leader()
     for worker in world.workers:
         worker.slow_until = float("inf")
     return world, RecordingGateway(world)
@@ -70,7 +69,7 @@ def test_takeover_restarts_the_running_answers_before_the_queued_sessions():
     for channel, tenant in enumerate(tenants):
         open_session(world, gateway, channel, tenant, 120)
     world.engine.run_for(1)
-    replace_coordinator(world)
+    world.replace_leader()
     gateway.token_times.clear()
     for channel, tenant in reversed(list(enumerate(tenants))):
         digest = hash_request(gateway.replies[channel].request)

@@ -18,8 +18,8 @@ from splitserve.scheduler.verifier import Verdict, Verifier
 from splitserve.tensor.sampling import SamplingParams
 from splitserve.worker.execution import sampling_records
 from tests.scheduler.harness import create_route
+from tests.simulation.harness import RecordingGateway
 from tests.simulation.model import generate_reference
-from tests.simulation.test_scripted_faults import RecordingGateway
 from tests.simulation.world import World
 
 LIMITS = ModelLimits(vocab_size=16, context_length=128)

@@ -1,72 +1,20 @@
 """Behaviour that the random schedules do not check: queue limits, rebuild order and spares."""
 
 import itertools
-from array import array
 
 from msgspec.structs import replace
 
-from splitserve.coordinator.interface import GatewayMessage
-from splitserve.placement.replication import Replication
 from splitserve.protocol.session import (
     DeleteSession,
     GetSession,
-    OpenSession,
     Refused,
-    SessionRequest,
     SessionSnapshot,
-    SessionUpdates,
     Unsubscribe,
 )
 from splitserve.protocol.worker import DropBlocks
 from splitserve.scheduler.steps import SENT_STATES, filter_steps
-from splitserve.tensor.sampling import SamplingParams
 from splitserve.tokenlog.entries import SessionOpened
-from tests.simulation.coordinator import SimulatedCoordinator
-from tests.simulation.engine import Process
-from tests.simulation.model import VOCAB_SIZE
-from tests.simulation.world import World
-
-
-class RecordingGateway(Process):
-    """The world's only client. Session `i` uses channel `i`."""
-
-    def __init__(self, world):
-        super().__init__(world.engine, "gateway")
-        self.replies = {}
-        self.token_times = {}  # By channel, of the first token since this was cleared.
-        self._world = world
-        world.wait_until_healthy()
-        world.clients = [self]
-
-    def send_command(self, command):
-        self._world.leader.dispatch_event(GatewayMessage(0, command))
-
-    def open_session(self, channel, tenant="tenant"):
-        prompt = array("i", self._world.rng.choices(range(VOCAB_SIZE), k=100)).tobytes()
-        request = SessionRequest(str(channel), tenant, prompt, SamplingParams(), 28, (), b"")
-        self.send_command(OpenSession(channel, request))
-
-    def check_logged(self, message):
-        """`SimulatedClient` checks P2."""
-
-    def receive_message(self, message):
-        if not isinstance(message, SessionUpdates):
-            self.replies[message.channel] = message
-            return
-        for update in message.updates:
-            if update.token_ids:
-                self.token_times.setdefault(update.channel, self.engine.now)
-
-
-def create_world(copy_count, has_spare=False):
-    """Return the first world with one group, the largest pool and the given redundancy."""
-    worlds = (World(seed, Replication.STREAM, (copy_count,)) for seed in itertools.count())
-    return next(
-        world
-        for world in worlds
-        if (world.placement.topology.group_count, world.placement.block_count) == (1, 96)
-        and (len(world.workers) > world.placement.topology.slot_count) == has_spare
-    )
+from tests.simulation.harness import RecordingGateway, create_world
 
 
 def test_full_queue_refuses_at_once_and_only_its_own_tenant():
@@ -76,14 +24,15 @@ def test_full_queue_refuses_at_once_and_only_its_own_tenant():
     for channel in range(session_count):
         gateway.open_session(channel)
     world.engine.run_for(0.04)
-    assert len(gateway.replies) == session_count
-    codes = {reply.code for reply in gateway.replies.values() if isinstance(reply, Refused)}
-    assert codes == {"capacity_exceeded"}
+    codes = [reply.code for reply in gateway.replies.values() if isinstance(reply, Refused)]
+    assert set(codes) == {"capacity_exceeded"}
     admission = world.leader.core.sessions.admission
     assert admission.queued_count == world.settings.max_queued
+    assert len(codes) + admission.queued_count + len(admission.running) == session_count
 
     gateway.open_session(session_count, tenant="other")
     world.wait_until(lambda: session_count in gateway.token_times, "the other tenant waits")
+    assert len(gateway.replies) == session_count + 1
     assert isinstance(gateway.replies[session_count], SessionSnapshot)
     assert admission.queued_count > world.settings.max_queued - 10
 
@@ -154,9 +103,9 @@ def test_resumed_session_without_blocks_of_its_own_reuses_the_adopted_prefix():
     gateway.open_session(0)
     world.engine.run_for(2)
     request = replace(world.log.find_session("0").request, session_id="1")
-    world.log.commit_entries(world.log.term, [SessionOpened(1, request, 0)])
-    world.leader.kill()
-    world.leader = SimulatedCoordinator(world)
+    world.leader.append_entries([SessionOpened(1, request, 0)])
+    world.wait_until(lambda: world.log.find_session("1"), "the session is not logged")
+    world.replace_leader()
     gateway.send_command(GetSession(1, "1", "tenant", subscribe=True))
     world.wait_until(lambda: 1 in gateway.token_times, "the session has no token")
     world.engine.run_for(0.2)  # Until the group's next status.

@@ -11,7 +11,7 @@ from splitserve.gateway.sessions.feed import SessionFeed, SessionKey
 from splitserve.protocol.session import DeleteSession, OpenSession, SessionRequest, SessionUpdates
 from splitserve.sessions import table
 from splitserve.tensor.sampling import SamplingParams
-from tests.simulation.test_scripted_faults import RecordingGateway, create_world
+from tests.simulation.harness import RecordingGateway, create_world
 
 
 @pytest.mark.parametrize("start_position", [12, 60])

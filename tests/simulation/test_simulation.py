@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from splitserve.placement.replication import Replication
 from splitserve.protocol.peer import KV_RANGE
+from splitserve.scheduler.verifier import Verifier
 from splitserve.tokenlog.commit_queue import CommitQueue
 from splitserve.worker.fencing import Membership
 from splitserve.worker.kv.cache import KvCache
@@ -26,15 +27,19 @@ def test_promises_hold_under_random_faults(first_seed):
         assert world.leader.core.get_status().state != "unavailable"
 
 
+@pytest.mark.parametrize("seed", range(12))
+def test_promises_hold_with_six_shards_and_the_default_settings(seed):
+    world = run_seed(seed, has_defaults=True, group_counts=(1, 1, 2))
+    assert world.leader.core.get_status().state != "unavailable"
+
+
 @pytest.mark.parametrize("replication", sorted(set(Replication) - {Replication.STREAM}))
 def test_promises_hold_under_the_other_policies(replication):
     for seed in range(SEEDS_PER_TEST):
         assert run_seed(seed, replication).leader.core.get_status().state != "unavailable"
 
 
-# In seeds 37 and 39, a damaged block of another session matches a part of the disputed prefix.
-@pytest.mark.parametrize("seed", [*range(10), 37, 39])
-def test_verification_withholds_wrong_tokens_and_fences_the_worker(seed):
+def run_verification_with_damaged_kv(seed):
     world = World(seed, Replication.VERIFY, copy_counts=(2, 3))
     world.start_clients()
     world.engine.run_for(1)
@@ -51,6 +56,20 @@ def test_verification_withholds_wrong_tokens_and_fences_the_worker(seed):
     world.kill_worker(worker_id, downtime_s=0.1)
     world.engine.run_for(0.2)
     world.check_recovery()
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_verification_withholds_wrong_tokens_and_fences_the_worker(seed):
+    run_verification_with_damaged_kv(seed)
+
+
+def test_verification_fails_if_the_recomputation_uses_the_prefix_cache(monkeypatch):
+    """In some seeds, a damaged block of another session matches a part of the disputed prefix."""
+    with monkeypatch.context() as patch, pytest.raises(AssertionError):
+        patch.setattr(Verifier, "has_mismatch", lambda *_: False)
+        for seed in range(SEED_COUNT):
+            run_verification_with_damaged_kv(seed)
+    run_verification_with_damaged_kv(seed)
 
 
 def test_a_seed_determines_the_whole_run():

@@ -1,6 +1,7 @@
 """A whole simulated cluster, with a shape drawn from its seed."""
 
 import random
+from dataclasses import replace
 
 from splitserve.coordinator.interface import GatewayMessage, SessionsExpired
 from splitserve.membership.cluster_state import create_cluster_record, encode_cluster_record
@@ -12,23 +13,33 @@ from splitserve.settings import Settings
 from tests.simulation.client import CONTEXT_LENGTH, SimulatedClient
 from tests.simulation.coordinator import SimulatedCoordinator
 from tests.simulation.engine import Engine, Network, Process, check_promise
-from tests.simulation.log import SimulatedLog
 from tests.simulation.model import BLOCK_SIZE, VOCAB_SIZE
+from tests.simulation.store import SimulatedStore
 from tests.simulation.worker import SimulatedWorker
 
-ELECTION_TIMEOUT_S = 1.0
+DEFAULT_SHARD_COUNT = 6
 
 
 class World:
     def __init__(
-        self, seed, replication, copy_counts=(1, 2, 2, 2, 3), group_counts=(1, 1, 2, 3), scale=1
+        self,
+        seed,
+        replication,
+        copy_counts=(1, 2, 2, 2, 3),
+        group_counts=(1, 1, 2, 3),
+        scale=1,
+        has_defaults=False,
     ):
-        """`scale` multiplies the numbers of clients, of KV blocks and of steps in flight."""
+        """`scale` multiplies the numbers of clients, of KV blocks and of steps in flight.
+
+        With `has_defaults`, it has six shards and the default settings. Otherwise it has fewer
+        shards and evicts sooner, which reaches more states in the same CPU time.
+        """
         self._scale = scale
         rng = self.rng = random.Random(seed)
         self.engine = Engine()
         self.network = Network(self.engine, rng)
-        self.shard_count = rng.randint(1, 3)
+        self.shard_count = DEFAULT_SHARD_COUNT if has_defaults else rng.randint(1, 3)
         topology = Topology(
             self.shard_count, rng.choice(copy_counts), rng.choice(group_counts), CONTEXT_LENGTH
         )
@@ -40,23 +51,46 @@ class World:
             block_size=BLOCK_SIZE,
             shard_sizes=(ShardSize(1, 0),) * self.shard_count,
         )
-        self.settings = Settings(
-            scale * rng.randint(1, 4),
-            eviction_timeout_s=1.0,
-            has_credentials=True,
-            replication=replication,
-        )
+        self.settings = Settings(has_credentials=True, replication=replication)
+        if not has_defaults:
+            fixed_depth = scale * rng.randint(1, 4)
+            depth = None if seed % 3 == 2 and scale == 1 else fixed_depth
+            self.settings = replace(self.settings, pipeline_depth=depth, eviction_timeout_s=1.0)
         worker_count = topology.slot_count + rng.choice([0, 0, 1, 2])
         self.workers = [SimulatedWorker(self, worker_id) for worker_id in range(worker_count)]
-        addresses = {worker.name: f"{worker.name}:1" for worker in self.workers}
-        record = create_cluster_record("model", self.placement, addresses)
-        self.log = SimulatedLog(self.engine, rng, encode_cluster_record(record))
         self.documents = [rng.choices(range(VOCAB_SIZE), k=rng.randint(0, 60)) for _ in range(3)]
+        self.start_coordinators()
+
+    @property
+    def log(self):
+        return self.store.contents
+
+    def start_coordinators(self):
+        addresses = {worker.name: f"{worker.name}:1" for worker in self.workers}
+        state = encode_cluster_record(create_cluster_record("model", self.placement, addresses))
+        self.store = SimulatedStore(self.engine, self.rng, state, self.settings.timeouts.leader_s)
         self.device_connections = {}  # By worker. A worker's own `connection` is its group's.
         self.clients = []
         self.is_stopping = False
-        self.leader = SimulatedCoordinator(self)
-        Process(self.engine, "standby").call_repeatedly(0.1, self._take_over_if_silent)
+        self.min_epoch = 1  # A coordinator raises it when a worker refuses its term.
+        self.leader = None
+        self.standby = SimulatedCoordinator(self)
+        self._elect_standby()
+        Process(self.engine, "gateway").call_repeatedly(0.1, self._report_missing_leader)
+
+    def set_leader(self, coordinator):
+        self.leader, self.standby = coordinator, SimulatedCoordinator(self)
+        for client in self.clients:
+            client.repeat_command()
+
+    def replace_leader(self):
+        self.leader.kill()
+        self._elect_standby()
+
+    def restart_standby(self, min_epoch):
+        self.min_epoch = min_epoch
+        self.standby.kill()
+        self.standby = SimulatedCoordinator(self)
 
     def start_clients(self):
         self.wait_until_healthy()
@@ -92,7 +126,10 @@ class World:
             self.engine.run_for(0.1)
 
     def wait_until_healthy(self):
-        self.wait_until(lambda: self.leader.core.get_status().state == "healthy", "not healthy")
+        def is_healthy():
+            return self.leader.is_running and self.leader.core.get_status().state == "healthy"
+
+        self.wait_until(is_healthy, "not healthy")
 
     def check_recovery(self):
         """Every session ends, redundancy returns, and expiry leaves no KV and no reservation."""
@@ -109,12 +146,13 @@ class World:
         replicas = [worker.core.replica for worker in self.workers if worker.core.replica]
         self.wait_until(lambda: not any(r.cache.table.headers for r in replicas), "KV outlived")
 
-    def _take_over_if_silent(self):
-        silent_since = max(self.log.written_at, self.log.unavailable_until)
+    def _elect_standby(self):
+        standby = self.standby
+        standby.should_take_over = True
+        while self.leader is not standby:
+            self.engine.run_for(0.001)
+
+    def _report_missing_leader(self):
         if not self.leader.is_running:
             for client in self.clients:
                 client.report_pause()
-        if self.engine.now - silent_since > ELECTION_TIMEOUT_S:
-            self.leader = SimulatedCoordinator(self)
-            for client in self.clients:
-                client.repeat_command()

@@ -79,6 +79,7 @@ class TokenLog:
         retention_s: float,
         follower: LogFollower | None = None,
         timeouts: Timeouts = DEFAULT_TIMEOUTS,
+        get_time: Callable[[], float] = time.monotonic,
     ) -> None:
         self.counters = {"log_commits": 0, "log_commit_us": 0}
         leadership, self._store_writer = election
@@ -86,7 +87,8 @@ class TokenLog:
         self._keys = leadership.keys
         self._listener = listener
         self._timeouts = timeouts
-        self._batch_start_time = time.monotonic()
+        self._get_time = get_time
+        self._batch_start_time = self._get_time()
         self._catalog = Catalog(retention_s)
         self._writer = LogWriter(self._keys, leadership.record, self._catalog)
         self._revision = election.writer.revision  # It matches the tail of `_writer`.
@@ -106,7 +108,7 @@ class TokenLog:
 
     def reserve_space(self, request: SessionRequest, usage: StoreUsage) -> str | None:
         """Reserve space for a new session and its longest answer, or return why there is none."""
-        return self._catalog.space.reserve_space(build_index(request), usage, time.monotonic())
+        return self._catalog.space.reserve_space(build_index(request), usage, self._get_time())
 
     def get_space_utilization(self, usage: StoreUsage) -> float:
         """Return the used and reserved fraction of the space for sessions. At 1, none can open."""
@@ -170,7 +172,7 @@ class TokenLog:
 
         This never waits for a read, which fails until the next commit if its revision has expired.
         """
-        start_time = time.monotonic()
+        start_time = self._get_time()
         elapsed_s, self._batch_start_time = start_time - self._batch_start_time, start_time
         self._has_work.clear()
         batch = self._writer.build_batch(elapsed_s, self._is_loaded)
@@ -185,23 +187,23 @@ class TokenLog:
         if batch.operations:
             await self._store_writer.commit_transaction(batch.operations)
             self.counters["log_commits"] += 1
-            self.counters["log_commit_us"] += round((time.monotonic() - start_time) * 1e6)
+            self.counters["log_commit_us"] += round((self._get_time() - start_time) * 1e6)
         else:
             await self._store_writer.confirm_term()
         self._report_commit()
         self._revision, self._unreported_batch = self._store_writer.revision, batch
         self._writer.complete_batch(batch)
-        if self._writer.queue and time.monotonic() - start_time > OVERLAP_THRESHOLD_S:
+        if self._writer.queue and self._get_time() - start_time > OVERLAP_THRESHOLD_S:
             return
         self._report_commit()
 
         if not batch.has_backlog:
             interval_s = get_commit_interval(len(batch.tokens.tags))
-            await asyncio.sleep(start_time + interval_s - time.monotonic())
+            await asyncio.sleep(start_time + interval_s - self._get_time())
         if not (batch.has_backlog or batch.has_maintenance):
             with contextlib.suppress(TimeoutError):
                 heartbeat_time = start_time + self._timeouts.heartbeat_interval_s
-                async with asyncio.timeout(heartbeat_time - time.monotonic()):
+                async with asyncio.timeout(heartbeat_time - self._get_time()):
                     await self._has_work.wait()
 
     def _report_commit(self) -> None:
@@ -221,7 +223,7 @@ class TokenLog:
 
         await asyncio.sleep(SCAN_DELAY_PER_SESSION_S * len(self._catalog.sessions))
         # In a fixed order, terms shorter than the scan would never expire the last buckets.
-        buckets = random.sample(range(BUCKET_COUNT), BUCKET_COUNT)
+        buckets = random.Random(self._leader.epoch).sample(range(BUCKET_COUNT), BUCKET_COUNT)
         for prefix in map(self._keys.get_index_prefix, buckets):
             while self._loading_id_count > READ_GROUP_SIZE:  # Clients wait for these.
                 await asyncio.sleep(SCAN_PAUSE_S)
