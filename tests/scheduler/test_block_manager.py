@@ -26,7 +26,7 @@ def create_sequence(tokens, tenant="a", max_tokens=1):
 class Pool:
     def __init__(self, block_count=8, term=1, model="model"):
         self.inventory = KvInventory(block_count, BLOCK_SIZE)
-        self.inventory.set_shards(0, [0])
+        self.inventory.set_shards(0, {0: (0, 1)})
         self.blocks = BlockManager(self.inventory, GenerationCounter(term, 0, 0), model)
 
     def match_tokens(self, tokens, tenant="a"):

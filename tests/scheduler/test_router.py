@@ -2,7 +2,7 @@ import math
 
 from splitserve.placement.topology import ReplicaId
 from splitserve.protocol.scheduler import Health
-from splitserve.scheduler.router import HEALTH_COSTS, Candidate, Router
+from splitserve.scheduler.router import HEALTH_COSTS, Candidate, ShortestPathRouter
 from tests.scheduler.harness import create_route
 
 SUSPECT_COST = HEALTH_COSTS[Health.SUSPECT]
@@ -15,7 +15,7 @@ def create_router(worker_costs=(), link_costs=()):
         [Candidate(ReplicaId(i), i // 3, dict(worker_costs).get(i, 0)) for i in (shard, shard + 3)]
         for shard in range(3)
     ]
-    return Router(stages, dict(link_costs), replication_factor=2)
+    return ShortestPathRouter(stages, dict(link_costs), replication_factor=2)
 
 
 def test_each_replica_index_has_its_own_route():

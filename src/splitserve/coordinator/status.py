@@ -64,6 +64,8 @@ def describe_cluster(
             "num_requests_running": len(sessions.admission.running),
             "num_requests_waiting": sessions.admission.queued_count,
             "kv_cache_usage_perc": 1 - available_count / block_count,
+            "expected_stall_seconds": max(group.expected_stall_s for group in groups),
+            "disk_write_bytes_per_day": 86_400 * max(group.disk_write_rate for group in groups),
             "device_steps": sum(group.step_count for group in groups),
             "device_overruns": sum(group.overrun_count for group in groups),
         },

@@ -10,6 +10,7 @@ from splitserve.protocol.worker import (
     BLOCK_STATE,
     TRACE_DIGEST_SIZE,
     Report,
+    Residency,
     StepRejected,
     StepResult,
     WorkerEvent,
@@ -44,6 +45,8 @@ def find_request_error(request: SessionRequest, limits: ModelLimits) -> str | No
 def validate_worker_event(
     message: WorkerEvent, limits: ModelLimits, block_count: int, block_size: int
 ) -> None:
+    if isinstance(message, Report) and max(message.residency, default=0) > Residency.MEMORY:
+        raise InvalidMessageError("residency has an unknown state")
     if isinstance(message, StepResult):
         if not _are_token_ids(message.outputs, limits):
             raise InvalidMessageError(f"outputs are not token ids below {limits.vocab_size}")

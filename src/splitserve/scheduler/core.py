@@ -27,6 +27,7 @@ from splitserve.scheduler.kv.manager import KvManager
 from splitserve.scheduler.kv.recovery import BlockRecovery
 from splitserve.scheduler.kv.repair import SCAN_INTERVAL_S, KvRepair
 from splitserve.scheduler.replicas import ReplicaTable
+from splitserve.scheduler.ring.controller import RingController
 from splitserve.scheduler.scheduler import Scheduler
 from splitserve.scheduler.sequence import Sequence
 from splitserve.scheduler.status import StatusBuilder
@@ -77,11 +78,16 @@ class SchedulerCore:
         self.workers = WorkerTable(self._effects)
         self.steps = StepTable()
         self.detector = FailureDetector(clock, self.steps, self._effects, settings.fixed_deadline_s)
-        self.replicas = ReplicaTable(topology, inventory, self.detector)
+        self.replicas = ReplicaTable(placement, inventory, self.detector)
         self.kv = KvManager(start, generation_offset, recovery, self.workers, self.replicas)
         self.assignments = AssignmentTable(clock, topology.group_count)
         self._isolation = IsolationTable()
-        router = self.replicas.build_router()
+        self.ring = (
+            RingController(placement, self.workers, self.replicas, self.detector, inventory, clock)
+            if topology.ring
+            else None
+        )
+        router = self.ring.router if self.ring else self.replicas.build_router()
         self.cursors = CursorTable(
             clock, policy, router, inventory, self._isolation, self.steps, self.counters
         )
@@ -106,7 +112,9 @@ class SchedulerCore:
         self._repair = KvRepair(
             policy, placement.layer_ranges, inventory, self.kv.blocks, self.replicas, self.cursors
         )
-        self._status = StatusBuilder(self.workers, self.detector, self.replicas, self.cursors)
+        self._status = StatusBuilder(
+            self.workers, self.detector, self.replicas, self.cursors, self.ring
+        )
 
     def handle_event(self, event: events.Event, monotonic_s: float) -> list[events.Effect]:
         """Return the effects that the caller must execute before it passes the next event.
@@ -163,6 +171,9 @@ class SchedulerCore:
         elif self._scan_timer.restart_if_due():
             self.cursors.resume_waiters()
             self._effects += self._repair.scan_replicas()
+            if self.ring:
+                self.ring.record_replica_change()
+        self._advance_ring()
         self._schedule_work()
         if output := self.assignments.take_output_if_due(self.kv.blocks.available_count):
             self._send_to_coordinator(output)
@@ -175,6 +186,7 @@ class SchedulerCore:
     def _try_finish_recovery(self) -> None:
         if recovered := self.kv.try_finish_recovery(self._clock.now, has_route=not self.outage):
             self._send_to_coordinator(recovered)
+            self._update_routes()  # Only now does the inventory show which replicas have the KV.
 
     def _monitor_progress(self) -> None:
         routes = [route for route in self.cursors.router.preferred_routes if route]
@@ -203,7 +215,17 @@ class SchedulerCore:
         logger.info("%s is %s%s", subject, state.health.name.lower(), cause)
 
     def _update_routes(self, reroute_delay_s: float = 0.0) -> None:
-        self.cursors.set_router(self.replicas.build_router(), reroute_delay_s)
+        if self.ring:
+            self.ring.record_replica_change()
+            self._advance_ring(reroute_delay_s)
+        else:
+            self.cursors.set_router(self.replicas.build_router(), reroute_delay_s)
+
+    def _advance_ring(self, reroute_delay_s: float = 0.0) -> None:
+        if self.ring:
+            self.ring.update_route(self.cursors.list_active_routes)
+            if self.ring.router is not self.cursors.router:
+                self.cursors.set_router(self.ring.router, reroute_delay_s)
 
     # The coordinator's commands
 
@@ -366,11 +388,13 @@ class SchedulerCore:
         lost_steps = self.detector.handle_report(worker_id, report)
         self._depth.record_report(worker_id, report)
         self._progress.record_report(report)
-        self.workers.record_report(worker_id, report)
+        self.workers.record_report(worker_id, report, self._clock.now)
         if report.headers is not None:
             self.kv.start_inventory(worker_id, report.headers)
-            self._update_routes()
         self.kv.apply_block_states(worker_id, report.block_states)
+        has_moved = self.ring is not None and self.ring.record_report(worker_id, report)
+        if has_moved or report.headers is not None:
+            self._update_routes()
         if lost_steps:
             self.counters["lost_steps"] += len(lost_steps)
             self._scheduler.abandon_steps(lost_steps)

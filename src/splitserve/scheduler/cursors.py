@@ -128,6 +128,8 @@ class CursorTable:
         if self._reroute_at is None or self._clock.now < self._reroute_at:
             return
         self._reroute_at = None
+        if not any(self.router.preferred_routes) and not self.router.describe_outage():
+            return  # Backups are loading. If the suspect wakes first, its steps just continue.
         avoided = {item for item in self.pipelines if self.router.get_penalty(item.route)}
         for cursor in self.list_cursors():
             if cursor.pipeline is None or cursor.is_prefilling or cursor.pipeline in avoided:

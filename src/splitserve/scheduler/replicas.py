@@ -1,14 +1,23 @@
 """The replicas of a group's shards: which can serve, and which lag behind their shard's KV."""
 
+from collections.abc import Iterable
 from enum import Enum, auto
 
 import numpy as np
 
-from splitserve.placement.topology import ReplicaId, Topology
+from splitserve.placement.layout import Placement
+from splitserve.placement.topology import ReplicaId
 from splitserve.protocol.scheduler import Health, UpdateReplica
+from splitserve.protocol.worker import Residency
 from splitserve.scheduler.health.failure_detector import FailureDetector
 from splitserve.scheduler.kv.inventory import KvInventory
-from splitserve.scheduler.router import DRAINING_COST, HEALTH_COSTS, Candidate, Router
+from splitserve.scheduler.router import (
+    DRAINING_COST,
+    HEALTH_COSTS,
+    Candidate,
+    Router,
+    ShortestPathRouter,
+)
 
 MAX_IN_SYNC_LAG_TOKENS = 512
 CAUGHT_UP_LAG_TOKENS = 16
@@ -36,8 +45,7 @@ class Replica:
         self.replica_index = role.slot.replica_index
         self.state = ReplicaState.UNREPORTED
         self.lag_tokens = 0
-        self.has_weights = False  # In memory or on its worker's disk.
-        self.is_loaded = False  # In memory, so it can run steps and supply KV.
+        self.residency = Residency.NONE
         self.is_primary = False  # The coordinator decides these two.
         self.is_draining = False
 
@@ -49,10 +57,20 @@ class Replica:
     def is_in_sync(self) -> bool:
         return self.state is ReplicaState.IN_SYNC
 
+    @property
+    def has_weights(self) -> bool:
+        return self.residency >= Residency.DISK
+
+    @property
+    def is_loaded(self) -> bool:
+        return self.residency is Residency.MEMORY
+
     def apply_role(self, role: UpdateReplica) -> None:
         self.is_primary = self.shard in role.assignment.served
         self.is_draining = role.is_draining
-        self.has_weights = self.is_loaded = self.has_weights or role.has_weights
+
+    def set_residency(self, residency: Residency) -> None:
+        self.residency = residency
 
     def record_inventory(self) -> None:
         if self.state is ReplicaState.UNREPORTED:
@@ -71,9 +89,10 @@ class ReplicaTable:
     """Holds the replicas, each with a row in `inventory`. A replica's health is its worker's."""
 
     def __init__(
-        self, topology: Topology, inventory: KvInventory, detector: FailureDetector
+        self, placement: Placement, inventory: KvInventory, detector: FailureDetector
     ) -> None:
-        self._topology = topology
+        topology = self._topology = placement.topology
+        self._layer_ranges = placement.layer_ranges
         self._inventory = inventory
         self._detector = detector
         self._by_worker: dict[int, dict[int, Replica]] = {}  # By worker id and shard.
@@ -95,9 +114,13 @@ class ReplicaTable:
             if shard not in hosted:
                 hosted[shard] = self._by_shard[shard][role.worker_id] = Replica(role, shard)
             hosted[shard].apply_role(role)
+            if role.has_weights and not self._topology.ring:  # It never leaves the memory.
+                hosted[shard].set_residency(Residency.MEMORY)
             if has_inventory:  # A replica that is added later starts without KV.
                 hosted[shard].record_inventory()
-        self._inventory.set_shards(role.worker_id, hosted)
+        self._inventory.set_shards(
+            role.worker_id, {shard: self._layer_ranges[shard] for shard in hosted}
+        )
 
     def reset_worker(self, role: UpdateReplica) -> None:
         """Put all of a worker's replicas in state `UNREPORTED`."""
@@ -107,7 +130,21 @@ class ReplicaTable:
     def remove_worker(self, worker_id: int) -> None:
         for shard in self._by_worker.pop(worker_id, ()):
             del self._by_shard[shard][worker_id]
-        self._inventory.set_shards(worker_id, ())
+        self._inventory.set_shards(worker_id, {})
+
+    def record_residency(self, worker_id: int, layer_residency: bytes) -> bool:
+        """Apply a `Report.residency`, and return whether it changes any replica."""
+        has_changed = False
+        for replica in self.list_hosted_replicas(worker_id):
+            residency = min(layer_residency[slice(*self._layer_ranges[replica.shard])], default=0)
+            if residency != replica.residency:
+                replica.set_residency(Residency(residency))
+                has_changed = True
+        return has_changed
+
+    def record_evictions(self, worker_id: int, shards: Iterable[int]) -> None:
+        for shard in shards:
+            self._by_worker[worker_id][shard].set_residency(Residency.DISK)
 
     def has_inventory(self, worker_id: int) -> bool:
         return any(replica.has_inventory for replica in self.list_hosted_replicas(worker_id))
@@ -162,7 +199,7 @@ class ReplicaTable:
             link: HEALTH_COSTS[state.health]
             for link, state in self._detector.find_unhealthy_links().items()
         }
-        return Router(stages, link_costs, self._topology.replication_factor)
+        return ShortestPathRouter(stages, link_costs, self._topology.replication_factor)
 
     def _create_candidate(self, replica: Replica) -> Candidate:
         cost = HEALTH_COSTS[self._detector.get_health(replica.worker_id)]

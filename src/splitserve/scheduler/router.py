@@ -3,7 +3,7 @@
 import math
 from collections.abc import Mapping, Sequence
 from itertools import pairwise
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 from splitserve.placement.topology import ReplicaId, Route
 from splitserve.protocol.scheduler import Health
@@ -28,7 +28,56 @@ class Candidate(NamedTuple):
     cost: float
 
 
-class Router:
+class Router(Protocol):
+    """A snapshot of the routes that a group can use."""
+
+    preferred_routes: list[Route | None]  # By lane, for a sequence whose KV is on every replica.
+
+    def describe_outage(self) -> str | None:
+        """Return why no route exists, or None if one does or is being loaded."""
+
+    def get_penalty(self, route: Route) -> float:
+        """Return 0 for a route with no suspect or draining part, and infinity for a broken one."""
+
+    def find_route(
+        self,
+        computed_counts: Mapping[ReplicaId, int],
+        preferred_index: int,
+        failure_counts: Mapping[int, int] | None = None,
+    ) -> Route | None:
+        """Return a sequence's cheapest route, or None if all are broken.
+
+        `computed_counts` has its tokens on each replica, and `failure_counts` has its failed steps
+        by worker id.
+        """
+
+
+class FixedRouter:
+    """Puts every sequence on a ring's one route."""
+
+    def __init__(self, worker_ids: Sequence[int] | None, outage: str | None) -> None:
+        route = tuple(
+            ReplicaId(worker_id, shard) for shard, worker_id in enumerate(worker_ids or ())
+        )
+        self.preferred_routes = [route or None]
+        self._outage = outage
+
+    def describe_outage(self) -> str | None:
+        return self._outage
+
+    def get_penalty(self, route: Route) -> float:
+        return 0 if route == self.preferred_routes[0] else math.inf
+
+    def find_route(
+        self,
+        computed_counts: Mapping[ReplicaId, int],
+        preferred_index: int,
+        failure_counts: Mapping[int, int] | None = None,
+    ) -> Route | None:
+        return self.preferred_routes[0]
+
+
+class ShortestPathRouter:
     """Finds shortest paths over a snapshot of the usable replicas and the links between workers.
 
     A sequence prefers the same replica index in every shard. The indices spread the load.
@@ -44,18 +93,15 @@ class Router:
         self._link_costs = link_costs
         self._replica_costs = {item.replica_id: item.cost for stage in stages for item in stage}
         no_lag = dict.fromkeys(self._replica_costs, 0)
-        # By replica index: the route of a sequence whose KV is on every replica.
         self.preferred_routes = [self.find_route(no_lag, i) for i in range(replication_factor)]
 
     def describe_outage(self) -> str | None:
-        """Return why no route exists, or None if one does."""
         for shard, stage in enumerate(self._stages):
             if not stage:
                 return f"shard {shard} has no live copy"
         return None if self.preferred_routes[0] else "no working links connect the shards"
 
     def get_penalty(self, route: Route) -> float:
-        """Return 0 for a route with no suspect or draining part, and infinity for a broken one."""
         replica_cost = sum(self._replica_costs.get(replica_id, math.inf) for replica_id in route)
         return replica_cost + sum(self._get_link_cost(*link) for link in pairwise(route))
 
@@ -65,11 +111,6 @@ class Router:
         preferred_index: int,
         failure_counts: Mapping[int, int] | None = None,
     ) -> Route | None:
-        """Return a sequence's cheapest route, or None if all are broken.
-
-        `computed_counts` has its tokens on each replica, and `failure_counts` has its failed steps
-        by worker id.
-        """
         if not all(self._stages):
             return None
         # Tokens that a whole shard lacks are recomputed on any route, so they are not lag.

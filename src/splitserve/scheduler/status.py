@@ -3,11 +3,13 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from splitserve.placement.ring import MAX_STALL_S
 from splitserve.protocol.scheduler import GroupStatus, Health, ReplicaStatus
 from splitserve.protocol.session import WorkerState
 from splitserve.scheduler.cursors import CursorTable
 from splitserve.scheduler.health.failure_detector import FailureDetector, Link
 from splitserve.scheduler.replicas import Replica, ReplicaTable
+from splitserve.scheduler.ring.controller import RingController
 from splitserve.scheduler.workers import WorkerTable
 
 
@@ -19,6 +21,7 @@ class StatusBuilder:
     detector: FailureDetector
     replicas: ReplicaTable
     cursors: CursorTable
+    ring: RingController | None
 
     def build_status(
         self, membership_version: int, outage: str | None, counters: Mapping[str, int]
@@ -27,7 +30,7 @@ class StatusBuilder:
         worker_ids = {*self.replicas.list_worker_ids(), *self.workers.disconnection_reasons}
         prefilling = [cursor for cursor in self.cursors.list_cursors() if cursor.is_prefilling]
         statistics = self.workers.statistics.values()
-        return GroupStatus(
+        status = GroupStatus(
             membership_version,
             outage,
             self._list_degradations(),
@@ -36,7 +39,12 @@ class StatusBuilder:
             prefill_token_count=sum(cursor.pending_count for cursor in prefilling),
             step_count=sum(worker.step_count for worker in statistics),
             overrun_count=sum(worker.overrun_count for worker in statistics),
+            disk_write_rate=self.workers.get_max_write_rate(),
         )
+        if self.ring:
+            status.route, status.is_moving = self.ring.mover.route or (), self.ring.mover.is_moving
+            status.expected_stall_s = max(map(self.ring.estimate_stall_s, worker_ids), default=0.0)
+        return status
 
     def describe_link(self, link: Link) -> str:
         sender, receiver = map(self.workers.get_name, link)
@@ -51,6 +59,21 @@ class StatusBuilder:
                 degradations.append(f"on {worker.name}, {worker.disk_problem}")
         for link, state in self.detector.find_unhealthy_links().items():
             degradations.append(f"{self.describe_link(link)} {state.reason}")
+        return degradations + (self._list_ring_degradations(self.ring) if self.ring else [])
+
+    def _list_ring_degradations(self, ring: RingController) -> list[str]:
+        degradations = []
+        if ring.mover.is_promoting:
+            degradations.append("backups are being loaded")
+        elif ring.mover.is_moving:
+            degradations.append("layers are moving between workers")
+        for worker_id, worker in self.workers.statistics.items():
+            if ring.is_held_down(worker_id):
+                degradations.append(f"{worker.name} is avoided, because it has failed repeatedly")
+            if ring.estimate_stall_s(worker_id) > MAX_STALL_S:
+                degradations.append(
+                    f"the disk of {worker.name} is too slow for a failover in {MAX_STALL_S:.0f} s"
+                )
         return degradations
 
     def _describe_member(self, worker_id: int) -> ReplicaStatus:
@@ -70,6 +93,9 @@ class StatusBuilder:
         status.is_serving = is_live and all(replica.has_weights for replica in replicas)
         status.is_in_sync = all(map(self.replicas.can_take_over, replicas))
         status.is_used = self.cursors.is_worker_used(worker_id)
+        if self.ring:
+            status.is_in_sync &= self.ring.is_prepared(worker_id)
+            status.is_used |= self.ring.mover.needs_worker(worker_id)
         if status.health == Health.DOWN:
             status.has_exclusive_kv = any(map(self.replicas.has_exclusive_kv, replicas))
         return status
@@ -83,4 +109,6 @@ class StatusBuilder:
             return "loading", ""
         if state.health != Health.HEALTHY:
             return "suspect", f"it {state.reason}"
+        if self.ring and not self.ring.is_prepared(worker_id):
+            return "restoring", "it is reading layers from its disk"
         return "healthy" if all(replica.is_in_sync for replica in replicas) else "restoring", ""

@@ -10,6 +10,7 @@ from array import array
 from collections.abc import Collection, Iterable, Sequence
 from enum import Enum, auto
 
+from splitserve.placement.routes import list_stages
 from splitserve.placement.topology import Route
 from splitserve.protocol.validation import InvalidMessageError, validate_logprobs
 from splitserve.protocol.worker import ChainedStep, Step, StepRejected, StepResult
@@ -44,13 +45,13 @@ class ScheduledStep:
         self.step_id = message.step_id
         self.message = message
         self.route = route
-        self.worker_ids = message.route  # By stage.
+        self.worker_ids = message.route  # By shard.
         self.chunks = chunks
         self.row_count = sum(chunk.end - chunk.start for chunk in chunks)
         self.state = StepState.READY
         self.sources: dict[int, dict[int, int]] = {}  # As in `ChainedStep`.
         self.sent_at = math.inf
-        self.stage = 0  # The first one that is not known to have finished it.
+        self.stage = 0  # The first shard that is not known to have finished it.
         self.forwarded_at = math.inf  # When it left for `stage`.
 
     # Transitions
@@ -95,16 +96,19 @@ class ScheduledStep:
 
     # Progress along the route
 
-    def find_next_stage(self, worker_id: int) -> int:
-        """Return the worker's first stage that is not known to have finished, or else its last."""
-        stages = [stage for stage, other in enumerate(self.worker_ids) if other == worker_id]
-        return next((stage for stage in stages if stage >= self.stage), stages[-1])
+    def find_stage(self, worker_id: int, min_stage: int) -> int:
+        """Return the worker's first shard from `min_stage` on, or else its very first one."""
+        start = min_stage if worker_id in self.worker_ids[min_stage:] else 0
+        return self.worker_ids.index(worker_id, start)
 
     def record_pending_stage(self, stage: int) -> None:
         self.stage = max(self.stage, stage)
 
     def record_finished_stage(self, stage: int, finished_at: float) -> None:
-        self.stage, self.forwarded_at = stage + 1, finished_at
+        """Record that a worker has run its consecutive shards from `stage` on."""
+        if stage >= self.stage:
+            _, shards = next(list_stages(self.worker_ids[stage:]))
+            self.stage, self.forwarded_at = stage + len(shards), finished_at
 
     # Rows and outputs
 

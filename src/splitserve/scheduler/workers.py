@@ -1,11 +1,30 @@
 """A group's workers: their connections and their fencing."""
 
+from collections import deque
 from typing import NamedTuple
 
 from splitserve.protocol.scheduler import UpdateReplica
 from splitserve.protocol.worker import ControlMessage, Report
 from splitserve.rpc.frame import Envelope
 from splitserve.scheduler.interface import ConnectWorker, Effect, ReleaseWorker, SendToWorker
+
+RATE_WINDOW_S = 60
+
+
+class RateMeter:
+    """The growth per second of a counter, over the last `RATE_WINDOW_S`."""
+
+    def __init__(self) -> None:
+        self.rate = 0.0
+        self._samples: deque[tuple[int, float]] = deque(maxlen=RATE_WINDOW_S)
+
+    def record_total(self, total: int, now: float) -> None:
+        if not self._samples:
+            self._samples.append((total, now))
+        elif now - self._samples[-1][1] >= 1:
+            first_total, started_at = self._samples[0]
+            self.rate = (total - first_total) / (now - started_at)
+            self._samples.append((total, now))
 
 
 class WorkerStatistics(NamedTuple):
@@ -15,6 +34,7 @@ class WorkerStatistics(NamedTuple):
     step_count: int = 0
     overrun_count: int = 0
     disk_problem: str | None = None
+    read_rate: int = 0  # Of its disk, in bytes per second. 0 until it is measured.
 
 
 class WorkerTable:
@@ -25,6 +45,7 @@ class WorkerTable:
         self.disconnection_reasons: dict[int, str] = {}
         self.statistics: dict[int, WorkerStatistics] = {}
         self._effects = effects
+        self._write_meters: dict[int, RateMeter] = {}
         self._members: dict[int, UpdateReplica] = {}  # The latest update of each.
         self._connected_ids: dict[int, None] = {}
         self._defective_incarnations: set[int] = set()
@@ -96,16 +117,26 @@ class WorkerTable:
         self._connected_ids[worker_id] = None
         self.disconnection_reasons.pop(worker_id, None)
         self.statistics[worker_id] = WorkerStatistics(member.name)
+        self._write_meters[worker_id] = RateMeter()
         self.send_message(worker_id, member.configuration)
 
     def record_disconnection(self, worker_id: int, reason: str) -> None:
         self._connected_ids.pop(worker_id, None)
         self.disconnection_reasons[worker_id] = reason
 
-    def record_report(self, worker_id: int, report: Report) -> None:
+    def record_report(self, worker_id: int, report: Report, now: float) -> None:
         self.statistics[worker_id] = WorkerStatistics(
-            self.get_name(worker_id), report.step_count, report.overrun_count, report.disk_problem
+            self.get_name(worker_id),
+            report.step_count,
+            report.overrun_count,
+            report.disk_problem,
+            report.disk.read_rate,
         )
+        self._write_meters[worker_id].record_total(report.disk.written_bytes, now)
+
+    def get_max_write_rate(self) -> float:
+        """Return the bytes per second that the busiest disk has recently written."""
+        return max((self._write_meters[i].rate for i in self._connected_ids), default=0.0)
 
     def send_message(self, worker_id: int, message: ControlMessage) -> None:
         self._effects.append(SendToWorker(worker_id, message))

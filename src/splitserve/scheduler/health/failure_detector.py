@@ -66,6 +66,10 @@ class FailureDetector:
     def get_health_state(self, worker_id: int) -> HealthState:
         return self._workers[worker_id].health_state
 
+    def get_poll_age(self, worker_id: int) -> float:
+        """Return for how long a connected worker has left a poll unanswered."""
+        return self._workers[worker_id].get_poll_age(self._clock.now)
+
     def get_inventory_version(self, worker_id: int) -> int:
         return self._workers[worker_id].change_count
 
@@ -230,17 +234,22 @@ class FailureDetector:
     ) -> list[ScheduledStep]:
         """Record how far the worker's steps have come, and return those that are lost."""
         finished_steps = {finished.step_id: finished for finished in report.finished_steps}
+        pending_stages = dict(zip(report.pending_steps, report.pending_stage_indices, strict=False))
         lost_before = polled_at - self._get_timeout(self._workers[worker_id])
         lost_steps = []
         for step in self._steps.list_worker_steps(worker_id):
             finished, worker_ids = finished_steps.get(step.step_id), step.worker_ids
-            stage = step.find_next_stage(worker_id)
-            if finished and stage >= step.stage:
-                step.record_finished_stage(stage, self._clock.now - finished.age_us / 1e6)
-            elif step.step_id in report.pending_steps:
+            if finished:
+                finished_at = self._clock.now - finished.age_us / 1e6
+                step.record_finished_stage(
+                    step.find_stage(worker_id, finished.stage_index), finished_at
+                )
+            if step.step_id in report.pending_steps:
+                stage = step.find_stage(worker_id, pending_stages.get(step.step_id, 0))
                 step.record_pending_stage(stage)
             elif (
-                worker_id == worker_ids[min(step.stage, len(worker_ids) - 1)]
+                not finished
+                and worker_id == worker_ids[min(step.stage, len(worker_ids) - 1)]
                 and max(step.sent_at, step.forwarded_at) < lost_before
             ):
                 lost_steps.append(step)

@@ -4,13 +4,13 @@ These are hints: workers check every access themselves, so a wrong hint costs a 
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
 from splitserve.placement.topology import ReplicaId, Route
-from splitserve.protocol.worker import BLOCK_STATE, SEGMENT, BlockCopy, DropBlocks
+from splitserve.protocol.worker import BLOCK_STATE, SEGMENT, BlockCopy, DropBlocks, LayerRange
 from splitserve.scheduler.sequence import Block
 
 
@@ -22,14 +22,13 @@ class KvInventory:
         self.generations = np.zeros(block_count, np.int64)
         self._rows: dict[ReplicaId, int] = {}
         self._lengths = np.zeros((0, block_count), np.int16)
-        self._shards: dict[int, list[int]] = {}  # These two are by worker id.
+        self._shards: dict[int, Mapping[int, LayerRange]] = {}  # These two are by worker id.
         self._held_generations: dict[int, NDArray[np.int64]] = {}
         self._unapplied_segments: defaultdict[Route, list[bytes]] = defaultdict(list)
 
-    def set_shards(self, worker_id: int, shards: Iterable[int]) -> None:
+    def set_shards(self, worker_id: int, shards: Mapping[int, LayerRange]) -> None:
         """Give a worker one row for each of `shards`. New rows are empty."""
-        shards = sorted(shards)
-        if shards == self._shards.get(worker_id, []):
+        if shards == self._shards.get(worker_id, {}):
             return
         self._flush_steps()
         self._shards[worker_id] = shards
@@ -89,11 +88,18 @@ class KvInventory:
         return [DropBlocks(pairs, is_final) for is_final, pairs in drops.items()]
 
     def apply_states(self, worker_id: int, block_states: bytes) -> None:
+        """Apply a worker's report. A shard's length is the least among its layers."""
         self._flush_steps()
         states = np.frombuffer(block_states, BLOCK_STATE)
         is_current = states["generation"] == self.generations[states["block"]]
+        starts, stops = np.array(list(self._shards[worker_id].values())).T[:, :, None]
+        overlaps = (states["start_layer"] < stops) & (states["stop_layer"] > starts)
+        shard_indices, state_indices = np.nonzero(overlaps)
         rows = np.array(self._get_rows(self._list_replica_ids(worker_id)))
-        self._lengths[rows[:, None], states["block"]] = states["valid_length"] * is_current
+        cells = rows[shard_indices] * len(self.generations) + states["block"][state_indices]
+        lengths = self._lengths.reshape(-1)
+        lengths[cells] = self.block_size
+        np.minimum.at(lengths, cells, (states["valid_length"] * is_current)[state_indices])
         self._held_generations[worker_id][states["block"]] = states["generation"]
 
     def record_step(self, route: Route, segments: bytes) -> None:

@@ -81,6 +81,10 @@ class ShardMover:
     def is_moving(self) -> bool:
         return self._target is not None and not (self._is_target_final and self._is_at_target)
 
+    def needs_worker(self, worker_id: int) -> bool:
+        """Return False only if a route without the worker exists, and is to stay without it."""
+        return self.route is None or worker_id in self.route or worker_id in (self._target or ())
+
     def update_route(self, views: Mapping[int, WorkerView]) -> None:
         """Advance towards the best route through the workers of `views`, given in ring order."""
         self._views = views

@@ -1,0 +1,219 @@
+"""Connects the `ShardMover` to the scheduler's tables and to the workers."""
+
+import logging
+from collections.abc import Callable, Iterable
+from itertools import pairwise
+
+import numpy as np
+
+from splitserve.clock import Clock, IntervalTimer
+from splitserve.placement.layout import Placement, format_ranges
+from splitserve.placement.ring import (
+    MAX_STALL_S,
+    estimate_stall_s,
+    list_loaded_shards,
+    normalize_rates,
+)
+from splitserve.placement.routes import WorkerRoute, list_stages
+from splitserve.protocol.scheduler import Health, UpdateReplica
+from splitserve.protocol.worker import AssignLayers, Report
+from splitserve.scheduler.health.failure_detector import URGENT_POLL_INTERVAL_S, FailureDetector
+from splitserve.scheduler.kv.inventory import KvInventory
+from splitserve.scheduler.replicas import ReplicaTable
+from splitserve.scheduler.ring.availability import AvailabilityTracker
+from splitserve.scheduler.ring.mover import Availability, LoadOrder, ShardMover, WorkerView
+from splitserve.scheduler.router import FixedRouter
+from splitserve.scheduler.workers import WorkerTable
+
+logger = logging.getLogger(__name__)
+
+MOVE_INTERVAL_S = 0.04  # How often a move checks whether the steps on its old route have ended.
+# A new scheduler waits this long for one more inventory before it replaces the missing workers.
+STRAGGLER_DELAY_S = 0.1
+
+
+class RingController:
+    """Keeps a ring's route, and tells each worker which of its replicas to have in memory."""
+
+    def __init__(
+        self,
+        placement: Placement,
+        workers: WorkerTable,
+        replicas: ReplicaTable,
+        detector: FailureDetector,
+        inventory: KvInventory,
+        clock: Clock,
+    ) -> None:
+        self.mover = ShardMover(placement, clock)
+        self.router = FixedRouter(None, "no worker has reported yet")
+        self._router_state: object = None
+        self._views: dict[int, WorkerView] = {}
+        self._placement = placement
+        self._workers = workers
+        self._replicas = replicas
+        self._detector = detector
+        self._inventory = inventory
+        self._clock = clock
+        self._tracker = AvailabilityTracker(detector, clock)
+        self._levels: dict[int, Availability] = {}
+        self._move_timer = IntervalTimer(clock, MOVE_INTERVAL_S)
+        self._has_replicas_changed = False
+        self._orders: dict[int, LoadOrder] = {}  # These two are the last ones sent, by worker id.
+        self._versions: dict[int, int] = {}
+        self._inventory_at = 0.0
+        self._routed_at = 0.0
+
+    def record_replica_change(self) -> None:
+        """Have the next `update_route` read the replicas' roles, residency and lag again."""
+        self._has_replicas_changed = True
+
+    def record_report(self, worker_id: int, report: Report) -> bool:
+        """Return whether `report` changes the residency of any replica."""
+        is_current = self._confirm_assignment(worker_id, report)
+        return is_current and self._replicas.record_residency(worker_id, report.residency)
+
+    def update_route(self, list_active_routes: Callable[[], Iterable[WorkerRoute]]) -> None:
+        """Take the next step of any move. `router` is replaced if that changes the route."""
+        self._move_shards(list_active_routes)
+        outage = self._describe_outage()
+        if (state := (None if outage else self.mover.route, outage)) != self._router_state:
+            self._router_state, self.router = state, FixedRouter(*state)
+
+    def estimate_stall_s(self, worker_id: int) -> float:
+        """Return the longest stall that a worker's disk would cause now, or 0 if unknown."""
+        view, statistics = self._views.get(worker_id), self._workers.statistics.get(worker_id)
+        if not (view and statistics and statistics.read_rate):
+            return 0.0
+        used_count = int(np.count_nonzero(self._inventory.generations))
+        return estimate_stall_s(self._placement, view.assignment, used_count, statistics.read_rate)
+
+    def is_held_down(self, worker_id: int) -> bool:
+        return self._levels.get(worker_id) is Availability.UNRELIABLE
+
+    def is_prepared(self, worker_id: int) -> bool:
+        """Return whether the worker has as many of its backups in memory as fit."""
+        view, order = self._views.get(worker_id), self._orders.get(worker_id)
+        return bool(view and order and view.loaded.issuperset(self._list_fitting(view, order)))
+
+    def _confirm_assignment(self, worker_id: int, report: Report) -> bool:
+        """Return whether `report` reflects the worker's last assignment, or else repeat that."""
+        if report.headers is not None:
+            self._inventory_at = self._clock.now
+        if report.headers is not None or worker_id not in self._versions:
+            self._orders.pop(worker_id, None)
+            self._versions[worker_id] = report.assignment_version
+        if report.assignment_version == self._versions[worker_id]:
+            return True
+        order = self._orders.get(worker_id)
+        if order and report.assignment_version < self._versions[worker_id]:
+            self._send_assignment(worker_id, order)
+            return False
+        self._versions[worker_id] = report.assignment_version  # From an earlier connection.
+        self._orders.pop(worker_id, None)
+        self.record_replica_change()
+        return True
+
+    def _move_shards(self, list_active_routes: Callable[[], Iterable[WorkerRoute]]) -> None:
+        roles = self._workers.list_roles()
+        reported_ids = [r.worker_id for r in roles if self._replicas.has_inventory(r.worker_id)]
+        levels = self._tracker.classify_workers(roles, reported_ids)
+        if self.mover.is_promoting:  # Only a report shows that a load has ended.
+            self._detector.poll_workers(URGENT_POLL_INTERVAL_S)
+        else:
+            self._routed_at = self._clock.now
+        is_due = not self._is_idle() and self._move_timer.restart_if_due()
+        if not (is_due or self._has_replicas_changed or levels != self._levels):
+            return
+        if self._has_replicas_changed or levels != self._levels:
+            self._views = {r.worker_id: self._build_view(r, levels[r.worker_id]) for r in roles}
+            self._levels, self._has_replicas_changed = levels, False
+        previous_route = self.mover.route
+        self.mover.update_route(self._views)
+        if self.mover.route != previous_route:
+            logger.info("the route is %s", self._describe_route())
+        if not self._is_waiting_for_stragglers():
+            for worker_id, order in self.mover.plan_loads(list_active_routes()).items():
+                self._assign_shards(worker_id, order)
+
+    def _is_idle(self) -> bool:
+        route = self.mover.route
+        if self.mover.is_moving or not self._orders:
+            return False
+        # A worker keeps a shard that has moved away until the steps on the old route have ended.
+        return route is None or all(
+            route[shard] == worker_id
+            for worker_id, order in self._orders.items()
+            if self._levels.get(worker_id, Availability.DOWN) < Availability.STALLED
+            for shard in order.served
+        )
+
+    def _is_waiting_for_stragglers(self) -> bool:
+        is_recent = self._clock.now - self._inventory_at < STRAGGLER_DELAY_S
+        return not self._orders and is_recent and not self._replicas.has_all_inventories
+
+    def _build_view(self, role: UpdateReplica, availability: Availability) -> WorkerView:
+        is_live = availability < Availability.DOWN
+        replicas = self._replicas.list_hosted_replicas(role.worker_id) if is_live else []
+        hosted = [replica for replica in replicas if replica.has_weights]
+        usable = [item for item in hosted if item.is_in_sync or self._replicas.has_most_kv(item)]
+        # A worker with a smaller pool holds as many shards as were planned for it.
+        planned_bytes = role.assignment.required.get_total_bytes(self._placement.block_count)
+        return WorkerView(
+            role.assignment,
+            max(role.memory_limit, planned_bytes),
+            availability,
+            hosted=frozenset(replica.shard for replica in hosted),
+            usable=frozenset(replica.shard for replica in usable),
+            synced=frozenset(replica.shard for replica in usable if replica.is_in_sync),
+            loaded=frozenset(replica.shard for replica in hosted if replica.is_loaded),
+            speed=role.assignment.speed,
+            read_rate=self._get_relative_read_rate(role.worker_id),
+        )
+
+    def _get_relative_read_rate(self, worker_id: int) -> float:
+        rates = {
+            i: item.read_rate for i, item in self._workers.statistics.items() if item.read_rate
+        }
+        ratios = normalize_rates(list(rates.values())) if rates else []
+        return dict(zip(rates, ratios, strict=True)).get(worker_id, 1.0)
+
+    def _list_fitting(self, view: WorkerView, order: LoadOrder) -> list[int]:
+        return list_loaded_shards(self._placement, order.served + order.backups, view.memory_limit)
+
+    def _assign_shards(self, worker_id: int, order: LoadOrder) -> None:
+        if order == self._orders.get(worker_id):
+            return
+        self._orders[worker_id] = order
+        self._versions[worker_id] += 1
+        self._send_assignment(worker_id, order)
+        view = self._views[worker_id]
+        if evicted := view.loaded.difference(self._list_fitting(view, order), order.served):
+            self._replicas.record_evictions(worker_id, evicted)
+            self.record_replica_change()
+
+    def _send_assignment(self, worker_id: int, order: LoadOrder) -> None:
+        served, backups = map(self._placement.list_layers, order)
+        self._workers.send_message(
+            worker_id, AssignLayers(self._versions[worker_id], served, backups)
+        )
+
+    def _describe_route(self) -> str:
+        stages = [
+            f"{format_ranges(self._placement.list_layers(shards))} on {self._workers.get_name(i)}"
+            for i, shards in list_stages(self.mover.route or ())
+        ]
+        return ", ".join(stages) or "interrupted"
+
+    def _describe_outage(self) -> str | None:
+        if route := self.mover.route:
+            links = self._detector.find_unhealthy_links()
+            broken = {link for link, state in links.items() if state.health == Health.DOWN}
+            is_cut = broken and broken.intersection(pairwise(route))
+            return "no working links connect the shards" if is_cut else None
+        if self.mover.is_promoting:  # Sessions wait for it, and none is refused.
+            elapsed_s = self._clock.now - self._routed_at
+            return "backups take too long to load" if elapsed_s > MAX_STALL_S else None
+        hosted = (view.hosted for view in self._views.values())
+        if lost := set(range(len(self._placement.layer_ranges))).difference(*hosted):
+            return f"layers {format_ranges(self._placement.list_layers(lost))} have no live copy"
+        return "the live workers have too little memory for all layers"
