@@ -126,7 +126,7 @@ class FakeCoordinator:
             self._handle_request(connection, request)
 
     def _handle_request(self, connection, message):
-        if isinstance(message, messages.LeaderReport):
+        if isinstance(message, messages.LeaderReport | messages.GatewayReport):
             return
         self.received.append(message)
         if isinstance(message, messages.StaleTermReport):

@@ -14,6 +14,7 @@ def run_gateway(
     coordinator: Annotated[
         str, typer.Option(metavar="HOST:PORT,...", help="Every coordinator, standbys included.")
     ],
+    name: Annotated[str | None, typer.Option(help="Default: HOSTNAME:PORT.")] = None,
     host: Annotated[
         str, typer.Option(help="Address to listen on. Non-loopback needs an API key.")
     ] = "127.0.0.1",
@@ -48,6 +49,7 @@ def run_gateway(
     # Empty items are kept and refused: an unset shell variable must not disable authentication.
     api_keys = [key.strip() for value in api_key or [] for key in value.split(",")]
     settings = GatewaySettings(
+        name=name,
         host=host,
         port=port,
         coordinators=options.parse_list(coordinator),

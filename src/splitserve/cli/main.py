@@ -1,9 +1,10 @@
 """The table of commands."""
 
 import importlib
+import importlib.metadata
 import sys
 from collections.abc import Iterator, Mapping
-from typing import Any, cast
+from typing import Annotated, Any, cast
 
 import typer
 from typer.core import TyperGroup
@@ -68,7 +69,24 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     rich_markup_mode=None,  # Plain text starts faster, and keeps an error on one line of a log.
 )
-app.callback()(configure_logging)
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        print(f"splitserve {importlib.metadata.version('splitserve')}")
+        raise typer.Exit
+
+
+@app.callback()
+def _prepare_command(
+    version: Annotated[
+        bool,
+        typer.Option(
+            "--version", callback=_print_version, is_eager=True, help="Print the version and exit."
+        ),
+    ] = False,
+) -> None:
+    configure_logging()
 
 
 def main() -> None:

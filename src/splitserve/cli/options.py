@@ -9,7 +9,7 @@ import re
 import resource
 import signal
 import threading
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from decimal import Decimal
 from pathlib import Path
 from typing import Annotated, Any
@@ -87,20 +87,29 @@ def load_credentials(directory: Path | None) -> Credentials | None:
     return credentials
 
 
-def run_node(coroutine: Coroutine[Any, Any, object]) -> None:
-    """Run a node's main coroutine on uvloop. SIGINT and SIGTERM cancel it."""
+def run_node(
+    coroutine: Coroutine[Any, Any, object], on_terminate: Callable[[], None] | None = None
+) -> None:
+    """Run a node's main coroutine on uvloop. SIGINT and SIGTERM cancel it.
+
+    With `on_terminate`, the first SIGTERM calls that instead, to start a graceful shutdown.
+    """
+
+    def start_shutdown() -> None:
+        loop.add_signal_handler(signal.SIGTERM, task.cancel)
+        (on_terminate or task.cancel)()
+
     configure_process()
     # Closing the loop joins its executor's threads, which may be in a long, blocking call.
     exit_timer = threading.Timer(THREAD_EXIT_TIMEOUT_S, os._exit, [0])
     with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
         loop = runner.get_loop()
         task = loop.create_task(coroutine)
-        for signal_number in (signal.SIGINT, signal.SIGTERM):
-            loop.add_signal_handler(signal_number, task.cancel)
-        try:
+        loop.add_signal_handler(signal.SIGINT, task.cancel)
+        loop.add_signal_handler(signal.SIGTERM, start_shutdown)
+        with contextlib.suppress(asyncio.CancelledError):
             loop.run_until_complete(task)
-        except asyncio.CancelledError:
-            exit_timer.start()
+        exit_timer.start()
     exit_timer.cancel()
 
 

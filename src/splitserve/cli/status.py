@@ -32,6 +32,9 @@ _STATE_STYLES = {
     "spare": "cyan",
     "drained": "cyan",
     "down": "red",
+    "unreachable": "red",
+    "damaged": "red",
+    "disk_error": "red",
     "refused": "red",
     "unavailable": "red",
 }
@@ -93,8 +96,8 @@ def _print_event(console: Console, unix_time: float, severity: str, message: str
 
 
 def _build_report(status: dict[str, Any], activity: dict[str, Any]) -> Group:
-    summary = _build_summary(status, activity)
-    return Group(summary, _build_worker_table(status)) if status["workers"] else Group(summary)
+    tables = [_build_summary(status, activity), _build_node_table(status)]
+    return Group(*tables, _build_worker_table(status)) if status["workers"] else Group(*tables)
 
 
 def _format_state(state: str) -> Text:
@@ -125,11 +128,22 @@ def _build_summary(status: dict[str, Any], activity: dict[str, Any]) -> Table:
     return table
 
 
+def _build_node_table(status: dict[str, Any]) -> Table:
+    columns = ("Role", "Node", "Address", "State", "Version", "Detail")
+    table = Table(*columns, box=box.SIMPLE_HEAD, collapse_padding=True)
+    for node in status["nodes"]:
+        if node["role"] != "worker":
+            cells = node["name"], node["address"], _format_state(node["state"])
+            table.add_row(node["role"], *cells, node["version"], node["detail"])
+    return table
+
+
 def _build_worker_table(status: dict[str, Any]) -> Table:
-    columns = ("Group", "Layers", "Worker", "Address", "State", "KV lag", "Detail")
+    columns = ("Group", "Layers", "Worker", "Address", "State", "KV lag", "Version", "Detail")
     caption = None if status["coordinator"] else "Last known values"
     table = Table(*columns, box=box.SIMPLE_HEAD, caption=caption, collapse_padding=True)
-    workers = {worker["name"]: worker for worker in status["workers"]}
+    nodes = {node["name"]: node for node in status["nodes"] if node["role"] == "worker"}
+    workers = {w["name"]: w | nodes.get(w["name"], {"version": ""}) for w in status["workers"]}
     for (group, name), layers in _describe_layers(status["shards"]).items():
         cells = _format_worker(workers.pop(name)) if name in workers else [name]
         table.add_row(str(group), layers, *cells)
@@ -155,5 +169,5 @@ def _describe_layers(shards: list[dict[str, Any]]) -> dict[tuple[int, str], str]
 
 
 def _format_worker(worker: dict[str, Any]) -> list[str | Text]:
-    state = _format_state(worker["state"])
-    return [worker["name"], worker["address"], state, str(worker["lag_tokens"]), worker["detail"]]
+    cells = [worker["name"], worker["address"], _format_state(worker["state"])]
+    return [*cells, str(worker["lag_tokens"]), worker["version"], worker["detail"]]

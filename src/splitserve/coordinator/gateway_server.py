@@ -1,10 +1,22 @@
 """The connections from gateways. They outlive a term, so that a takeover needs no reconnection."""
 
 import itertools
+import time
 from collections.abc import Callable
 
+from splitserve.clock import Clock
+from splitserve.coordinator.gateway_registry import GatewayRegistry
 from splitserve.coordinator.interface import Event, GatewayDisconnected, GatewayMessage
 from splitserve.protocol.announcements import compress_announcement
+from splitserve.protocol.nodes import (
+    GATEWAY_REPORT_INTERVAL_S,
+    EventHistory,
+    GatewayReport,
+    NodeReport,
+    NodeStatus,
+    RemoveGateway,
+    Role,
+)
 from splitserve.protocol.session import (
     Announcement,
     LeaderReport,
@@ -32,6 +44,17 @@ class GatewayServer:
         self._next_ids = itertools.count()
         self._ids: dict[Connection, int] = {}
         self._connections: dict[int, Connection] = {}
+        self._clock = Clock(time.monotonic(), max_advance_s=GATEWAY_REPORT_INTERVAL_S)
+        self._registry = GatewayRegistry(self._clock)
+        self._nodes: dict[Role, list[NodeStatus]] = {}
+
+    def set_nodes(self, role: Role, nodes: list[NodeStatus]) -> None:
+        """Tell the gateways if the nodes of `role` have changed."""
+        if nodes != self._nodes.get(role, []):
+            self._nodes[role] = nodes
+            report = self._build_node_report()
+            for connection in self._ids:
+                connection.send_message(report)
 
     def send_message(self, gateway_id: int, message: ToGateway) -> None:
         if connection := self._connections.get(gateway_id):
@@ -43,11 +66,15 @@ class GatewayServer:
         announcement = compress_announcement(announcement, previous)
         for connection in self._ids:
             connection.send_message(announcement)
+        self._clock.advance_to(time.monotonic())
+        self._registry.remove_replaced_gateways()
+        self.set_nodes("gateway", self._registry.list_gateways())
 
     def handle_open(self, connection: Connection) -> None:
         gateway_id = self._ids[connection] = next(self._next_ids)
         self._connections[gateway_id] = connection
         connection.send_message(self._build_announcement())
+        connection.send_message(self._build_node_report())
         self._previous = None
 
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
@@ -55,6 +82,13 @@ class GatewayServer:
         match envelope.message:
             case LeaderReport() as report:
                 self._handle_leader_report(gateway_id, report)
+            case GatewayReport() as report:
+                if not self._registry.is_registered(gateway_id):
+                    events = self._registry.get_history(report.status.name)
+                    connection.send_message(EventHistory(events))
+                self._registry.record_report(gateway_id, report, time.time())
+            case RemoveGateway(name):
+                self._registry.remove_gateway(name)
             case StaleTermReport(term):
                 self._handle_stale_term(term)
             case RequestBatch(requests):
@@ -66,4 +100,8 @@ class GatewayServer:
     def handle_close(self, connection: Connection) -> None:
         gateway_id = self._ids.pop(connection)
         del self._connections[gateway_id]
+        self._registry.record_disconnection(gateway_id)
         self._dispatch_event(GatewayDisconnected(gateway_id))
+
+    def _build_node_report(self) -> NodeReport:
+        return NodeReport([node for nodes in self._nodes.values() for node in nodes])

@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import logging
 import re
+import socket
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import uvicorn
 from fastapi import FastAPI, Request, Response
+from msgspec.structs import replace
 from starlette.exceptions import HTTPException
 
 from splitserve.errors import UserError
@@ -43,6 +45,7 @@ class GatewaySettings:
     port: int
     coordinators: Sequence[str]
     max_body_size: int
+    name: str | None = None
     credentials: Credentials | None = None
     api_keys: Sequence[str] = field(default=(), repr=False)
     admin_key: str | None = field(default=None, repr=False)
@@ -106,6 +109,10 @@ class Gateway:
         self._listener = Listener(settings.host, settings.port, self._server, connection_limit)
         address = format_address(settings.host, self._listener.port)
         self.url = f"{'https' if config.is_ssl else 'http'}://{address}"
+        host = settings.host if is_loopback(settings.host) else socket.gethostname()
+        node_address = format_address(host, self._listener.port)
+        nodes = self._pool.nodes
+        nodes.local = replace(nodes.local, name=settings.name or node_address, address=node_address)
         if not config.is_ssl and not is_loopback(settings.host):
             logger.warning("without --ssl-cert-file, API keys and prompts are sent unencrypted")
 

@@ -15,6 +15,7 @@ from blake3 import blake3
 
 from splitserve.protocol.ids import MAX_REPORTED_EPOCH
 from splitserve.protocol.message import Message
+from splitserve.protocol.nodes import EventHistory, GatewayReport, NodeReport, RemoveGateway
 from splitserve.tensor.sampling import SamplingParams
 
 FinishReason = Literal["stop", "length", "cancelled", "error"]
@@ -28,22 +29,38 @@ RefusalCode = Literal[
 ClusterState = Literal["healthy", "degraded", "unavailable"]
 GroupState = Literal["serving", "draining", "unavailable"]
 WorkerState = Literal[
-    "healthy", "suspect", "down", "loading", "restoring", "draining", "drained", "spare", "refused"
+    "healthy",
+    "connecting",
+    "suspect",
+    "down",
+    "loading",
+    "restoring",
+    "draining",
+    "drained",
+    "spare",
+    "refused",
 ]
 
 LOGPROB_PAGE_SIZE = 64 * 1024  # The most bytes of log probabilities in one reply.
 
 
-class SessionRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class SessionRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """Everything that determines a session's tokens. The token log stores it."""
 
     session_id: str  # Chosen by the gateway, so that a repeated `OpenSession` is recognized.
-    tenant: str  # A digest of the API key. Tenants share no session and no cached prefix.
+    tenant: str  # A digest of the API key. Tenants share no session.
     prompt: bytes  # int32 token ids.
     sampling: SamplingParams
     max_tokens: int
     stop_token_ids: tuple[int, ...]
     metadata: bytes  # Opaque to the coordinator: what a gateway needs to format the stream.
+    team: str = ""  # Of the API key.
+    user: str = ""  # The client's id for its end user, by which an administrator finds sessions.
+
+    @property
+    def cache_scope(self) -> str:
+        """Sessions share cached prefixes only within a scope. No tenant contains a space."""
+        return f"team {self.team}" if self.team else self.tenant
 
 
 def hash_request(request: SessionRequest) -> bytes:
@@ -246,5 +263,9 @@ class Announcement(Message):
 
 SessionCommand = OpenSession | GetSession | FinishSession | DeleteSession
 ChannelMessage = SessionCommand | Unsubscribe | ChangeWorker | ChangeGroup
-FromGateway = ChannelMessage | RequestBatch | LeaderReport | StaleTermReport
-ToGateway = Accepted | Refused | SessionSnapshot | SessionUpdates | Announcement
+FromGateway = (
+    ChannelMessage | GatewayReport | RemoveGateway | RequestBatch | LeaderReport | StaleTermReport
+)
+ToGateway = (
+    NodeReport | EventHistory | Accepted | Refused | SessionSnapshot | SessionUpdates | Announcement
+)

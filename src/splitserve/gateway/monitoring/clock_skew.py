@@ -1,6 +1,9 @@
-"""Compares the coordinators' wall clocks with this gateway's."""
+"""Compares the other nodes' wall clocks with this gateway's."""
 
 from collections import deque
+from collections.abc import Iterable
+
+from splitserve.protocol.nodes import NodeStatus
 
 MAX_SKEW_S = 5.0
 SAMPLE_COUNT = 20  # Two seconds of announcements.
@@ -20,12 +23,12 @@ class ClockOffset:
         return max(self._samples)
 
 
-def describe_skew(offsets_s: dict[str, float]) -> str | None:
+def describe_skew(nodes: Iterable[NodeStatus]) -> str | None:
     """Name the nodes whose offset exceeds `MAX_SKEW_S`, or return None."""
     descriptions = [
-        f"the clock of {name} is {abs(offset_s):,.0f} s "
+        f"the clock of {node.name} is {abs(offset_s):,.0f} s "
         f"{'ahead of' if offset_s > 0 else 'behind'} this gateway's"
-        for name, offset_s in sorted(offsets_s.items())
-        if abs(offset_s) > MAX_SKEW_S
+        for node in nodes
+        if abs(offset_s := node.clock_offset_s or 0.0) > MAX_SKEW_S
     ]
     return "; ".join(descriptions) or None

@@ -38,6 +38,7 @@ class ClusterRoutes:
         router.get("/metrics")(self.get_metrics)
         router.post("/admin/workers/{name}/{action}")(self.change_worker)
         router.post("/admin/groups/{index}/{action}")(self.change_group)
+        router.post("/admin/gateways/{name}/remove")(self.remove_gateway)
 
     async def list_models(self) -> Response:
         return JsonResponse({"object": "list", "data": [self._describe_model()]})
@@ -54,7 +55,6 @@ class ClusterRoutes:
             "model": self._tokenizer.name,
             "coordinator": None,
             "log_leader": self._pool.get_log_leader(),
-            "clock_skew": describe_skew(self._pool.get_clock_offsets()),
             "epoch": 0,
             "eviction_count": 0,
             "groups": [],
@@ -67,7 +67,8 @@ class ClusterRoutes:
             body |= {field: getattr(status, field) for field in body if hasattr(status, field)}
         if outage := self._pool.get_outage():
             body |= {"state": "unavailable", "reason": outage.message, "coordinator": None}
-        return JsonResponse(body)
+        nodes = self._pool.nodes.list_nodes(self._pool.get_status())
+        return JsonResponse(body | {"clock_skew": describe_skew(nodes), "nodes": nodes})
 
     async def check_health(self) -> Response:
         # This route needs no key, so it does not name nodes or models.
@@ -103,6 +104,14 @@ class ClusterRoutes:
         command = Command(self._pool, lambda channel: ChangeGroup(channel, known_action, number))
         await command.wait_for_reply()
         return JsonResponse({"index": number, "action": action})
+
+    async def remove_gateway(self, name: str) -> Response:
+        nodes = self._pool.nodes
+        states = {n.name: n.state for n in nodes.list_nodes(None) if n.role == "gateway"}
+        if states.get(name) not in ("down", "stopped"):
+            raise requests.create_value_error("name", "a gateway that is down or stopped", name)
+        nodes.remove_gateway(name)
+        return JsonResponse({"name": name, "action": "remove"})
 
     def _describe_model(self) -> dict[str, Any]:
         return {

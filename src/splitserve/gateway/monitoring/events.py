@@ -1,12 +1,11 @@
 """Turns two successive cluster statuses into events: what failed, and what was done about it."""
 
 from collections import defaultdict
-from collections.abc import Iterator
-from typing import Literal
+from collections.abc import Iterator, Sequence
 
+from splitserve.protocol.nodes import NodeStatus, Severity
 from splitserve.protocol.session import ClusterStatus, ShardStatus, WorkerStatus
 
-Severity = Literal["info", "warning", "critical"]
 Change = tuple[Severity, str]
 
 MAX_SEPARATE_EVENTS = 2  # More workers that enter one state without a failure share an event.
@@ -17,6 +16,7 @@ _PREDICATES = {
     "loading": "is loading its weights",
     "restoring": "is restoring its KV",
     "spare": "is a spare",
+    "disk_error": "has a disk error",
 }
 
 
@@ -36,6 +36,18 @@ def describe_changes(previous: ClusterStatus, status: ClusterStatus) -> Iterator
             yield from (_describe_worker(worker, status) for worker in workers)
     for name in previous_states:
         yield "info", f"{name} was removed"
+
+
+def describe_node_changes(
+    previous_states: dict[str, str], nodes: Sequence[NodeStatus]
+) -> Iterator[Change]:
+    """Describe the coordinators, log nodes and gateways. `previous_states` is by address."""
+    for node in nodes:
+        if node.state != previous_states.get(node.address, "healthy"):
+            message = f"{node.name} {_PREDICATES.get(node.state, f'is {node.state}')}"
+            is_planned = node.state in ("healthy", "stopping", "stopped")
+            severity: Severity = "info" if is_planned else "warning"
+            yield severity, f"{message}: {node.detail}" if node.detail else message
 
 
 def _describe_worker(worker: WorkerStatus, status: ClusterStatus) -> Change:

@@ -18,6 +18,7 @@ from prometheus_client.registry import Collector
 
 from splitserve.gateway.sessions.coordinators import CoordinatorPool
 from splitserve.gateway.sessions.metadata import get_prompt_ids
+from splitserve.protocol.nodes import NodeStatus, Role
 from splitserve.protocol.session import ClusterState, ClusterStatus, SessionRequest
 
 PREFIX = "splitserve:"
@@ -116,10 +117,7 @@ class Metrics(Collector):
         for state in get_args(ClusterState):
             states.add_metric([state], state == (status.state if status else "unavailable"))
         yield states
-        offsets = _create_gauge("clock_offset_seconds", "Its clock minus the gateway's.", "node")
-        for name, offset_s in self._pool.get_clock_offsets().items():
-            offsets.add_metric([name], offset_s)
-        yield offsets
+        yield from _collect_nodes(self._pool.nodes.list_nodes(status))
         if status is None:
             return
         yield from _collect_redundancy(status)
@@ -185,11 +183,26 @@ class RequestMetrics:
                 self._metrics.request_latency.observe(self._last_token_time - self._start_time)
 
 
+def _collect_nodes(nodes: list[NodeStatus]) -> Iterator[Metric]:
+    states = _create_gauge("node_state", "1 for the node's current state.", "node", "role", "state")
+    versions = _create_gauge("node_info", "1 for the node's version.", "node", "role", "version")
+    offsets = _create_gauge(
+        "clock_offset_seconds", "Its clock minus the gateway's.", "node", "role"
+    )
+    for node in nodes:
+        states.add_metric([node.name, node.role, node.state], 1)
+        if node.version:
+            versions.add_metric([node.name, node.role, node.version], 1)
+        if node.clock_offset_s is not None:
+            offsets.add_metric([node.name, node.role], node.clock_offset_s)
+    yield from (states, versions, offsets)
+
+
 def _collect_redundancy(status: ClusterStatus) -> Iterator[Metric]:
     yield CounterMetricFamily(PREFIX + "evictions", "Evicted workers.", status.eviction_count)
     yield GaugeMetricFamily(PREFIX + "epoch", "The committed membership epoch.", status.epoch)
     roles = _create_gauge("degraded", "1 if the role lacks redundancy.", "role")
-    for role in ("worker", "coordinator", "log"):
+    for role in get_args(Role):
         roles.add_metric([role], role in status.degraded_roles)
     states = _create_gauge("worker_state", "1 for the worker's current state.", "worker", "state")
     lags = _create_gauge("replication_lag_tokens", "Tokens whose KV the worker lacks.", "worker")

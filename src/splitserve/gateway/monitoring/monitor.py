@@ -6,13 +6,16 @@ It samples values that the gateway already has, so it adds no work per token.
 import asyncio
 import logging
 import math
+import statistics
 import time
 from collections import deque
 from typing import NoReturn
 
 import msgspec
+from msgspec.structs import replace
 
-from splitserve.gateway.monitoring.events import Severity, describe_changes
+from splitserve.gateway.monitoring.clock_skew import describe_skew
+from splitserve.gateway.monitoring.events import describe_changes, describe_node_changes
 from splitserve.gateway.monitoring.metrics import Metrics
 from splitserve.gateway.monitoring.recovery import (
     RATE_WINDOWS_S,
@@ -21,6 +24,7 @@ from splitserve.gateway.monitoring.recovery import (
     describe_recovery,
 )
 from splitserve.gateway.sessions.coordinators import CoordinatorPool
+from splitserve.protocol.nodes import GATEWAY_REPORT_INTERVAL_S, MAX_EVENT_COUNT, Event, Severity
 from splitserve.protocol.session import ClusterState, ClusterStatus, WorkerState
 
 logger = logging.getLogger(__name__)
@@ -28,7 +32,9 @@ logger = logging.getLogger(__name__)
 STATUS_INTERVAL_S = 0.1
 TRAFFIC_INTERVAL_S = 1.0
 RECOVERY_LOG_INTERVAL_S = 5.0
-MAX_EVENT_COUNT = 100
+STARTUP_DELAY_S = 0.5  # Until then, a coordinator without a connection is not news.
+LOOP_DELAY_SAMPLE_COUNT = 12
+MAX_LOOP_DELAY_S = 0.01  # A gateway is slow if its median timer is later than this.
 MAX_SAMPLE_COUNT = 120
 
 _SEVERITIES: dict[ClusterState, Severity] = {
@@ -36,12 +42,6 @@ _SEVERITIES: dict[ClusterState, Severity] = {
     "degraded": "warning",
     "unavailable": "critical",
 }
-
-
-class Event(msgspec.Struct):
-    time: float  # Unix time.
-    severity: Severity
-    message: str
 
 
 class TrafficSample(msgspec.Struct):
@@ -71,6 +71,10 @@ class Monitor:
         self._samples: deque[TrafficSample] = deque(maxlen=MAX_SAMPLE_COUNT)
         self._state: ClusterState | None = None
         self._degraded_roles: set[str] = set()
+        self._node_states: dict[str, str] = {}  # By address.
+        self._has_clock_skew = False
+        self._start_time = time.time()
+        self._startup_ends_at = time.monotonic() + STARTUP_DELAY_S
         self._term = 0
         self._takeover_ends_at = -math.inf
         self._last_status: ClusterStatus | None = None  # Kept through an outage.
@@ -79,11 +83,19 @@ class Monitor:
         self._recovery: str | None = None
         self._logged_recovery: str | None = None
         self._recovery_logged_at = -math.inf
+        pool.nodes.on_history = self._restore_history
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._watch_status())
             tasks.create_task(self._sample_traffic())
+            tasks.create_task(self._send_reports())
+
+    def report_stopping(self) -> None:
+        nodes = self._pool.nodes
+        detail = "it got SIGTERM, and is finishing its open requests"
+        nodes.local = replace(nodes.local, state="stopping", detail=detail)
+        nodes.send_reports(list(self._events))
 
     def get_activity(self) -> Activity:
         status = self._pool.get_status()
@@ -100,7 +112,10 @@ class Monitor:
         while True:
             await asyncio.sleep(STATUS_INTERVAL_S)
             status, now = self._pool.get_status(), time.monotonic()
-            self._record_changes(status, now)
+            if now >= self._startup_ends_at:
+                self._record_node_changes(status)
+            if status or now >= self._startup_ends_at:
+                self._record_changes(status, now)
             self._estimate_recovery(status, now)
             self._log_recovery(now)
 
@@ -115,6 +130,35 @@ class Monitor:
             stall_s = self.metrics.stalls.pop_maximum()
             state = self._state or "unavailable"
             self._samples.append(TrafficSample(time.time(), state, rate, mean_gap_s, stall_s))
+
+    async def _send_reports(self) -> NoReturn:
+        nodes = self._pool.nodes
+        delays_s = deque([0.0] * LOOP_DELAY_SAMPLE_COUNT, LOOP_DELAY_SAMPLE_COUNT)
+        while True:
+            nodes.send_reports(list(self._events))
+            due_at = time.monotonic() + GATEWAY_REPORT_INTERVAL_S
+            await asyncio.sleep(GATEWAY_REPORT_INTERVAL_S)
+            delays_s.append(time.monotonic() - due_at)
+            if nodes.local.state != "stopping":
+                state, detail = _describe_loop_delay(statistics.median(delays_s))
+                nodes.local = replace(nodes.local, state=state, detail=detail)
+
+    def _restore_history(self, events: list[Event]) -> None:
+        """Prepend the events from before this process started, unless it has some already."""
+        if not (self._events and self._events[0].time < self._start_time):
+            earlier_events = [event for event in events if event.time < self._start_time]
+            self._events = deque([*earlier_events, *self._events], MAX_EVENT_COUNT)
+
+    def _record_node_changes(self, status: ClusterStatus | None) -> None:
+        all_nodes = self._pool.nodes.list_nodes(status)
+        nodes = [node for node in all_nodes if node.role != "worker"]
+        for severity, message in describe_node_changes(self._node_states, nodes):
+            self._add_event(severity, message)
+        self._node_states |= {node.address: node.state for node in nodes}
+        clock_skew = describe_skew(all_nodes)
+        if clock_skew and not self._has_clock_skew:
+            self._add_event("warning", f"{clock_skew}; check NTP")
+        self._has_clock_skew = clock_skew is not None
 
     def _record_changes(self, status: ClusterStatus | None, now: float) -> None:
         if (active := self._pool.last_active) and active.term != self._term:
@@ -168,3 +212,9 @@ class Monitor:
         elif is_due and self._recovery != self._logged_recovery:
             self._logged_recovery, self._recovery_logged_at = self._recovery, now
             logger.info("%s", self._recovery)
+
+
+def _describe_loop_delay(delay_s: float) -> tuple[str, str]:
+    if delay_s <= MAX_LOOP_DELAY_S:
+        return "healthy", ""
+    return "slow", f"its timers run {1000 * delay_s:.0f} ms late; check its host, or add a gateway"

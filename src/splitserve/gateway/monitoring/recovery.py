@@ -15,6 +15,7 @@ MIN_RATE_WINDOW_S = 1.0
 _TRANSFER_ACTIONS = {"loading": "loaded {} weights", "restoring": "restored {} KV"}
 _ROLE_CONDITIONS = {
     "coordinator": "every coordinator is running and reachable",
+    "gateway": "every gateway is running and reachable",
     "log": "every log node is running and reachable",
 }
 

@@ -11,7 +11,8 @@ from functools import partial
 
 from splitserve.clock import Clock
 from splitserve.gateway.errors import ApiError
-from splitserve.gateway.monitoring.clock_skew import ClockOffset
+from splitserve.gateway.monitoring.link_handler import LinkHandler
+from splitserve.gateway.monitoring.nodes import NodeTable
 from splitserve.gateway.sessions.reply_window import ReplyWindow, estimate_snapshot_size
 from splitserve.protocol.announcements import expand_announcement
 from splitserve.protocol.session import (
@@ -68,7 +69,6 @@ class Exchange(ABC):
 @dataclass
 class _Peer:
     announcement: Announcement
-    clock_offset: ClockOffset
     silence_s: float = 0.0
 
 
@@ -78,6 +78,7 @@ class CoordinatorPool:
     def __init__(self, model_fingerprint: str, timeouts: Timeouts = DEFAULT_TIMEOUTS) -> None:
         self.timeouts = timeouts
         self.last_active: Announcement | None = None  # Kept through an outage, for /status.
+        self.nodes = NodeTable(self._list_responsive_connections)
         self._model_fingerprint = model_fingerprint
         self._peers: dict[Connection, _Peer] = {}  # Only those heard from recently.
         self._announcements: dict[Connection, Announcement] = {}  # The latest of each.
@@ -93,8 +94,9 @@ class CoordinatorPool:
         endpoint = Endpoint(ToGateway, credentials)
         async with asyncio.TaskGroup() as tasks:
             for address in addresses:
+                handler = LinkHandler(address, self.nodes, self)
                 tasks.create_task(
-                    endpoint.maintain_connection(address, self, _create_failure_logger(address))
+                    endpoint.maintain_connection(address, handler, handler.record_failure)
                 )
             interval_s = self.timeouts.heartbeat_interval_s
             clock = Clock(time.monotonic(), self.timeouts, max_advance_s=2 * interval_s)
@@ -105,20 +107,11 @@ class CoordinatorPool:
     def get_status(self) -> ClusterStatus | None:
         """Return None unless a coordinator is active."""
         status = self._peers[self._active].announcement.status if self._active else None
-        # Coordinators do not talk to each other, so only a gateway can see a missing standby.
-        if status and len(self._peers) < self._coordinator_count:
-            reason = f"{len(self._peers)} of {self._coordinator_count} coordinators answer"
-            return status.add_degradation("coordinator", reason)
-        return status
+        return self.nodes.add_degradations(status) if status else None
 
     def get_log_leader(self) -> str | None:
-        peers = sorted(self._peers.items(), key=lambda item: item[0] is not self._active)
-        return next(filter(None, (peer.announcement.log_leader for _, peer in peers)), None)
-
-    def get_clock_offsets(self) -> dict[str, float]:
-        """Return the seconds by which each coordinator's wall clock is ahead of this node's."""
-        peers = self._peers.values()
-        return {peer.announcement.name: peer.clock_offset.estimate_seconds() for peer in peers}
+        peers = map(self._peers.__getitem__, self._list_responsive_connections())
+        return next(filter(None, (peer.announcement.log_leader for peer in peers)), None)
 
     def get_outage(self) -> ApiError | None:
         """Return why no coordinator is active, or None if one is."""
@@ -181,11 +174,8 @@ class CoordinatorPool:
         message = envelope.message
         if isinstance(message, Announcement):
             message = expand_announcement(message, self._announcements.get(connection))
-            peer = self._peers.get(connection)
-            clock_offset = peer.clock_offset if peer else ClockOffset()
-            clock_offset.add_sample(message.unix_time, time.time())
             self._announcements[connection] = message
-            self._peers[connection] = _Peer(message, clock_offset)
+            self._peers[connection] = _Peer(message)
             self._select_active()
         elif connection is self._active:
             self._peers[connection].silence_s = 0.0
@@ -198,6 +188,9 @@ class CoordinatorPool:
         self._peers.pop(connection, None)
         self._announcements.pop(connection, None)
         self._select_active()
+
+    def _list_responsive_connections(self) -> list[Connection]:
+        return sorted(self._peers, key=lambda connection: connection is not self._active)
 
     def _advance_time(self, elapsed_s: float) -> None:
         for connection, peer in list(self._peers.items()):
@@ -339,15 +332,3 @@ def _list_unreachable_workers(status: ClusterStatus) -> list[str]:
 
 def _is_hold_expired(outage: ApiError, held_s: float, timeouts: Timeouts) -> bool:
     return held_s >= timeouts.request_hold_s or outage.code == "model_mismatch"
-
-
-def _create_failure_logger(address: str) -> Callable[[str], None]:
-    last_reason = None
-
-    def log_failure(reason: str) -> None:
-        nonlocal last_reason
-        if reason != last_reason:
-            logger.warning("no connection to the coordinator at %s: %s", address, reason)
-        last_reason = reason
-
-    return log_failure
