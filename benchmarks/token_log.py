@@ -166,6 +166,7 @@ async def measure_idle_cost(cluster: LogCluster, duration_s: float) -> None:
         return [node_cpu_s, time.process_time(), written_bytes]
 
     processes = list_processes(cluster, *cluster.processes)
+    await asyncio.sleep(duration_s)  # Checkpoints and erasure continue after the last entry.
     start_counters = read_counters()
     await asyncio.sleep(duration_s)
     node_share, leader_share, byte_rate = np.subtract(read_counters(), start_counters) / duration_s
