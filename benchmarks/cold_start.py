@@ -29,6 +29,7 @@ from splitserve.membership.provisioning.remote_device import RemoteDevice
 from splitserve.model.shard import Blob, Shard, WeightBuffer
 from splitserve.model.synthetic import generate_bytes
 from splitserve.placement.planner import Placement
+from splitserve.placement.resources import ShardSize
 from splitserve.placement.topology import Topology
 from splitserve.protocol.worker import Data, FromWorker, Hello
 from splitserve.rpc.connection import RepliesOnly
@@ -101,7 +102,9 @@ async def time_cold_start(topology, addresses, options):
         connection.close()
 
     store, endpoint = ModelStore(model=None), Endpoint(FromWorker, None)
-    record = create_cluster_record("", Placement(topology, (), (), 1), {a: a for a in addresses})
+    shard_sizes = (ShardSize(1, 1),) * topology.shard_count
+    placement = Placement(topology, (), (), 1, shard_sizes=shard_sizes)
+    record = create_cluster_record("", placement, {a: a for a in addresses})
     shards = [create_shard(index, options) for index in range(topology.shard_count)]
     started_at, round_trips_ms = time.monotonic(), []
     async with asyncio.TaskGroup() as tasks:

@@ -7,6 +7,7 @@ from splitserve.membership.provisioning.blob_sources import list_blob_sources
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.model.shard import Blob
 from splitserve.placement.planner import Placement
+from splitserve.placement.resources import ShardSize
 from splitserve.placement.topology import Topology
 
 
@@ -14,7 +15,9 @@ def create_record(spare_count=0):
     """Return ten groups of twelve workers. Each worker's address is its id."""
     topology = Topology(group_count=10, shard_count=6, replication_factor=2, context_length=256)
     names = map(str, range(topology.slot_count + spare_count))
-    return create_cluster_record("", Placement(topology, (), (), 1), {name: name for name in names})
+    shard_sizes = (ShardSize(1, 1),) * topology.shard_count
+    placement = Placement(topology, (), (), 1, shard_sizes=shard_sizes)
+    return create_cluster_record("", placement, {name: name for name in names})
 
 
 def test_one_worker_per_shard_reads_from_the_store_and_each_peer_supplies_one():

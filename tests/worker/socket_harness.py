@@ -27,7 +27,6 @@ from tests.worker.core_harness import decode_states
 
 MODEL = load_model("synthetic:tiny")
 MODEL_LAYOUT = MODEL.build_shard(range(6), 8, 16).kv_layout
-SHARD_BOUNDARIES = (0, 3, 6)
 
 
 class WorkerClient:
@@ -82,12 +81,14 @@ class WorkerClient:
         await self.define_layers()
         await self.assign_layers(layers)
 
-    async def configure_worker(self, clients, replicas=(), successors=(), epoch=1):
+    async def configure_worker(
+        self, clients, replicas=(), successors=(), epoch=1, shard_boundaries=(0, 3, 6)
+    ):
         members = [client.member for client in clients]
         targets = [KvTarget(worker_id, (0, 6)) for worker_id in replicas]
         self.send_message(
             Configure(
-                epoch, epoch, self.worker_id, SHARD_BOUNDARIES, members, targets, [*successors]
+                epoch, epoch, self.worker_id, shard_boundaries, members, targets, [*successors]
             )
         )
         await self.get_report()

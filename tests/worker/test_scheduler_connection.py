@@ -33,3 +33,12 @@ async def test_new_term_or_pool_fences_the_scheduler(connections, command):
     await control.send_request(command)
     scheduler.send_message(Poll(2, 0, []))
     await wait_until(lambda: not scheduler.connection.is_open)
+
+
+async def test_restarted_scheduler_fences_its_predecessor(connections):
+    control, scheduler, attachment = connections
+    successor = await WorkerClient(control.address).connect()
+    await successor.send_request(replace(attachment, epoch=3))
+    with pytest.raises(RemoteError):
+        await scheduler.send_request(replace(attachment, epoch=2))
+    await successor.get_report()

@@ -22,7 +22,8 @@ from splitserve.errors import UserError
 
 logger = logging.getLogger(__name__)
 
-ACTIONS = tuple(action.value for action in Action if action != Action.HEAL)
+# The faults that apply to every role.
+ACTIONS = tuple(action.value for action in Action if action not in (Action.HEAL, Action.SLOW_DISK))
 ROLE_WEIGHTS = {"worker": 6, "coordinator": 1, "log": 1, "gateway": 1}
 PEER_ROLES = {
     "worker": ("worker", "coordinator"),

@@ -22,6 +22,7 @@ class Action(StrEnum):
     CUT_LINK = "cut-link"
     CORRUPT = "corrupt"
     SLOW = "slow"
+    SLOW_DISK = "slow-disk"
     DELAY = "delay"
     LOSS = "loss"
     HEAL = "heal"

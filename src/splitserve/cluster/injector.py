@@ -10,6 +10,7 @@ from typing import Literal, Protocol
 
 import msgspec
 
+from splitserve.cluster.disks import Disks
 from splitserve.cluster.faults import DEFAULT_DELAY_MS, DEFAULT_LOSS_PERCENT, Action
 from splitserve.cluster.network import Network
 from splitserve.cluster.processes import ProcessTable
@@ -59,12 +60,18 @@ class FaultInjector:
     """Faults may overlap: the state of a node or link follows from all the active faults."""
 
     def __init__(
-        self, names: Sequence[str], nodes: NodeControl, processes: ProcessTable, network: Network
+        self,
+        names: Sequence[str],
+        nodes: NodeControl,
+        processes: ProcessTable,
+        network: Network,
+        disks: Disks,
     ) -> None:
         self._indices = {name: index for index, name in enumerate(names)}
         self._nodes = nodes
         self._processes = processes
         self._network = network
+        self._disks = disks
         self._faults: list[_Fault] = []
         self._duty_cycles: dict[str, asyncio.Task[None]] = {}
         self._restart_locks = {name: asyncio.Lock() for name in names}
@@ -100,6 +107,8 @@ class FaultInjector:
             raise UserError(f"cut-link requires a --peer other than {request.node}")
         if action != Action.CUT_LINK and request.peer is not None:
             raise UserError(f"--peer applies to cut-link, not to {action}")
+        if action == Action.SLOW_DISK and request.node not in self._disks.worker_names:
+            raise UserError(f"slow-disk applies to workers, not to {request.node}")
         _validate_impairment(request)
         if request.duration_s is not None:
             if action in (Action.KILL, Action.HEAL):
@@ -151,6 +160,8 @@ class FaultInjector:
     def _apply_change(self, fault: _Fault) -> None:
         if fault.action in _PROCESS_FAULTS:
             self._update_process(fault.node)
+        elif fault.action == Action.SLOW_DISK:
+            self._update_disk(fault.node)
         elif fault.action in (Action.DELAY, Action.LOSS):
             self._update_impairment(fault.node)
         else:
@@ -177,6 +188,10 @@ class FaultInjector:
             self._processes.send_signal(name, signal.SIGCONT)
             await asyncio.sleep(_SLOW_RUN_S)
             self._processes.send_signal(name, signal.SIGSTOP)
+
+    def _update_disk(self, name: str) -> None:
+        actions = {fault.action for fault in self._faults if fault.node == name}
+        self._disks.set_rates(name, is_slow=Action.SLOW_DISK in actions)
 
     def _update_impairment(self, name: str) -> None:
         faults = [fault for fault in self._faults if fault.node == name]

@@ -17,6 +17,7 @@ import aiohttp
 from splitserve.cluster.acceptor import Route
 from splitserve.cluster.affinity import CorePlan, plan_cores, use_cores
 from splitserve.cluster.directory import lock_directory, prepare_directory, write_json
+from splitserve.cluster.disks import Disks
 from splitserve.cluster.injector import FaultInjector
 from splitserve.cluster.manifest import build_manifest
 from splitserve.cluster.network import Network
@@ -53,6 +54,7 @@ class Launcher:
         self._topology = topology
         self._processes = processes
         self._network = network
+        self._disks = Disks(paths, topology)
         self._cores = cores
         self._indices = {node.name: index for index, node in enumerate(topology.nodes)}
         self._pids: dict[str, int] = {}  # A node that has exited keeps its last pid.
@@ -65,7 +67,10 @@ class Launcher:
             index = self._indices[node.name]
             self._network.set_link_rate(index, settings.link_bits_per_second or 0)
             self._network.set_link_delay(index, *settings.link_delay or (0, 0))
-        injector = FaultInjector(list(self._indices), self, self._processes, self._network)
+            self._disks.set_rates(node.name)
+        injector = FaultInjector(
+            list(self._indices), self, self._processes, self._network, self._disks
+        )
         with self._paths.open_control_address() as address:
             server = await asyncio.start_unix_server(injector.serve_client, address)
             try:

@@ -15,9 +15,13 @@ class ClusterPaths:
         self.credentials = self.root / "credentials"
         self.nodes = self.root / "nodes"
         self.logs = self.root / "logs"
+        self.disks = self.root / "disks"
 
     def get_log_file(self, node_name: str) -> Path:
         return self.logs / f"{node_name}.log"
+
+    def get_disk_rates_file(self, node_name: str) -> Path:
+        return self.disks / f"{node_name}.json"
 
     @contextlib.contextmanager
     def open_root(self) -> Iterator[int]:

@@ -7,6 +7,9 @@ from dataclasses import dataclass, replace
 import psutil
 
 from splitserve.model.loader import Model
+from splitserve.worker.disk.throttle import DiskRates
+
+NVME_RATES = DiskRates(read_rate=2e9, write_rate=1e9)
 
 _TARGET_KV_TOKENS = 2**18
 _WEIGHT_MARGIN = 1.1
@@ -20,6 +23,7 @@ class Profile:
     step_time: str | None = None  # BASE_MS,ROW_MS,CONTEXT_MS per layer.
     link_bits_per_second: int | None = None
     pipeline_depth: int | None = None
+    disk_rates: DiskRates | None = None
     session_count: int | None = None  # Per group. It sizes the KV pool of a ring.
 
 
@@ -32,6 +36,7 @@ _ROVERLAKE = Profile(
     session_count=200,
     step_time="0.225,0.004,0.002",
     link_bits_per_second=10**9 // 25,
+    disk_rates=NVME_RATES.divide_by(25),
 )
 
 PROFILES = {

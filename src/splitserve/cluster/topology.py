@@ -105,6 +105,7 @@ def _build_role_flags(topology: Topology, paths: ClusterPaths, node: Node) -> di
                 "memory": settings.worker_memory,
                 "threads": settings.threads,
                 "step-time": settings.step_time,
+                "disk-rates-file": paths.get_disk_rates_file(node.name),
             }
         case "coordinator":
             return {

@@ -84,6 +84,7 @@ class WorkerInfo(Message):
     defect: str | None = None  # As in `Report`.
     failure_domain: str = ""  # Workers in one domain may fail together.
     speed: Annotated[float, msgspec.Meta(gt=0, le=1e12)] = 1.0  # Relative to other workers.
+    kv_layout: KvLayout | None = None  # Of `kv_pool`. Peers may have other block counts.
 
 
 class AllocateBuffer(Message):

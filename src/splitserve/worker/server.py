@@ -295,6 +295,7 @@ class WorkerServer:
             self_test_digest=self._scrubber.self_test_digest,
             buffers=device.list_buffers(),
             kv_pool=replica.cache.handle if replica else None,
+            kv_layout=replica.cache.layout if replica else None,
             defined_layer_count=len(self._core.layers.definitions),
             is_loaded=bool(loader and loader.is_loaded),
             defect=self._core.defect,

@@ -16,12 +16,17 @@ def list_blob_sources(record: ClusterRecord, worker_id: int) -> list[tuple[str, 
     """Return, for each shard, the addresses of the worker's predecessors, nearest first."""
     predecessors = record.workers[:worker_id][::-1]
     return [
-        tuple(islice((p.address for p in predecessors if _loads_shard(p, shard)), MAX_PEER_COUNT))
+        tuple(
+            islice(
+                (p.address for p in predecessors if _loads_shard(record, p, shard)), MAX_PEER_COUNT
+            )
+        )
         for shard in range(record.placement.topology.shard_count)
     ]
 
 
-def _loads_shard(worker: WorkerRecord, shard: int) -> bool:
+def _loads_shard(record: ClusterRecord, worker: WorkerRecord, shard: int) -> bool:
     if worker.slot is None:
         return worker.mode == "active"  # A spare stages every shard.
-    return worker.is_member and worker.slot.shard == shard
+    # A worker loads its backups last, so it would delay the readers of those.
+    return worker.is_member and shard in record.get_assignment(worker.slot).served

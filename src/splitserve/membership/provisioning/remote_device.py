@@ -58,7 +58,7 @@ class RemoteDevice:
 
     async def allocate_pool(self, info: WorkerInfo, handle: str, layout: KvLayout) -> WorkerInfo:
         """Keep the pool if `info` names it, or else free everything. Return the new state."""
-        if info.kv_pool == handle:
+        if (info.kv_pool, info.kv_layout) == (handle, layout):
             return info
         await self._connection.send_request(SetKvPool(handle, layout))
         info = await self.get_info()

@@ -7,7 +7,7 @@ from functools import cached_property
 from itertools import accumulate, pairwise
 from typing import Any, assert_never
 
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from splitserve.errors import UserError, get_first_error
 from splitserve.membership import effects, events
@@ -37,10 +37,9 @@ class ClientContext:
     tasks: asyncio.TaskGroup
     dispatch_event: Callable[[events.WorkerEvent], None]
 
-    def create_pool_handle(self, group: int, layout: KvLayout) -> str:
+    def create_pool_handle(self, group: int) -> str:
         """The handle covers all that determines KV, so a worker restores no foreign blocks."""
-        parts = self.hello.cluster_id, group, self._graph_digest, EXPECTED_DIGEST[:16]
-        return ".".join(map(str, (*parts, *astuple(layout))))
+        return f"{self.hello.cluster_id}.{group}.{self._graph_digest}.{EXPECTED_DIGEST[:16]}"
 
     @cached_property
     def layer_ranges(self) -> list[range]:
@@ -122,7 +121,7 @@ class WorkerClient:
 
     def _provision_member(self, group: int, layout: KvLayout, assignment: AssignLayers) -> None:
         """A worker that already has its pool and its layers costs no round trip."""
-        handle, known_info = self._context.create_pool_handle(group, layout), self._unused_info
+        handle, known_info = self._context.create_pool_handle(group), self._unused_info
 
         async def load_layers(device: RemoteDevice) -> None:
             info = await device.allocate_pool(known_info or await device.get_info(), handle, layout)

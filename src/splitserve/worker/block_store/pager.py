@@ -14,7 +14,7 @@ from xxhash import xxh3_64_intdigest
 from splitserve.tensor.device import Blocks, Device, KvRegion
 from splitserve.worker.block_store.file import BlockFile
 from splitserve.worker.block_store.image_reader import ImageReader
-from splitserve.worker.disk.reader import JOB_BYTES, DiskReader
+from splitserve.worker.disk.reader import DiskReader
 from splitserve.worker.kv.cache import KvCache
 
 # Above this share of `tail_block_count`, the oldest partial pages go to disk and fetches pause.
@@ -92,7 +92,8 @@ class Pager:
             if len(blocks) <= self._watermark:
                 continue
             released_blocks = self._select_released_blocks(layer, blocks)
-            self._make_absent(layer, released_blocks)
+            if self._make_absent(layer, released_blocks) and self.file:
+                self._disk.monitor.record_problem("the disk is too slow for the KV of its backups")
             for block in released_blocks.tolist():
                 self._device.erase_kv_page(layer, block, 0)
             if len(blocks) - len(released_blocks) > self._watermark:
@@ -100,7 +101,10 @@ class Pager:
 
     async def join_split_pages(self, layer: int) -> None:
         """Read the absent tokens of each page that has grown, or is the copy of an absent page."""
-        pages, page_limit = self._pages, max(JOB_BYTES // self.cache.layout.page_bytes, 1)
+        pages, page_limit = (
+            self._pages,
+            max(self._disk.job_bytes // self.cache.layout.page_bytes, 1),
+        )
         while len(blocks := pages.list_split_blocks(layer)[: min(page_limit, MAX_JOINED_PAGES)]):
             slots, checksums = pages.slots[layer, blocks], pages.slot_checksums[layer, blocks]
             contents = await self._read_slots(layer, slots.tolist())
@@ -144,15 +148,17 @@ class Pager:
         excess_count = max(kept_count + int(is_dirty.sum()) - layout.tail_block_count, 0)
         return np.append(candidates[~is_dirty], candidates[is_dirty][:excess_count])
 
-    def _make_absent(self, layer: int, blocks: Blocks) -> None:
-        """Keep only the stored tokens of the pages."""
+    def _make_absent(self, layer: int, blocks: Blocks) -> int:
+        """Keep only the stored tokens of the pages. Return how many pages lost tokens."""
         pages = self._pages
+        pages.stored_lengths[layer, blocks[self.is_writing[blocks]]] = 0  # Not readable so far.
         stored_lengths = pages.stored_lengths[layer, blocks]
         truncated_blocks = blocks[pages.valid_lengths[layer, blocks] > stored_lengths]
         pages.valid_lengths[layer, blocks] = pages.absent_lengths[layer, blocks] = stored_lengths
         if len(truncated_blocks):
             pages.sealed_checksums[layer, truncated_blocks] = 0
             self.cache.table.mark_changed(truncated_blocks)
+        return len(truncated_blocks)
 
     def _lose_pages(self, layer: int, blocks: Blocks) -> None:
         if len(blocks):

@@ -2,9 +2,10 @@
 
 import contextlib
 import logging
-import math
+import statistics
 import threading
 import time
+from collections import deque
 from collections.abc import Iterator
 
 from splitserve.protocol.worker import DiskStatus
@@ -15,7 +16,10 @@ logger = logging.getLogger(__name__)
 HANG_TIMEOUT_S = 10.0
 PROBLEM_DURATION_S = 10.0  # An event is reported for this long, so that monitoring sees it.
 MIN_MEASURED_BYTES = 128 * 2**10  # The time of a smaller read is mostly latency.
-RATE_TIME_CONSTANT_S = 0.5  # Of the moving average, in time spent reading.
+# A sample of the read rate ends with a burst of this size, or after this much time spent reading.
+SAMPLE_BYTES = 4 * 2**20
+SAMPLE_DURATION_S = 0.5
+SAMPLE_COUNT = 3
 
 
 class DiskMonitor:
@@ -30,7 +34,8 @@ class DiskMonitor:
         self._written_bytes = 0
         self._running_read_count = 0
         self._measured_at = 0.0
-        self._measured_bytes = 0.0
+        self._read_rates: deque[float] = deque(maxlen=SAMPLE_COUNT)
+        self._measured_bytes = 0
         self._measured_s = 0.0
         self._problem: str | None = None
         self._problem_expiry = 0.0
@@ -47,7 +52,7 @@ class DiskMonitor:
 
     def get_status(self) -> DiskStatus:
         with self._lock:
-            read_rate = self._measured_bytes / self._measured_s if self._measured_s else 0
+            read_rate = statistics.median_low(self._read_rates or [0])
             return DiskStatus(round(read_rate), self._written_bytes)
 
     def record_problem(self, problem: str) -> None:
@@ -99,8 +104,14 @@ class DiskMonitor:
         finally:
             with self._lock:
                 self._running_read_count -= 1
-                elapsed_s = time.monotonic() - self._measured_at
-                self._measured_at += elapsed_s
-                decay = math.exp(-elapsed_s / RATE_TIME_CONSTANT_S)
-                self._measured_bytes = decay * self._measured_bytes + byte_count
-                self._measured_s = decay * self._measured_s + elapsed_s
+                self._record_read(byte_count)
+
+    def _record_read(self, byte_count: int) -> None:
+        elapsed_s = time.monotonic() - self._measured_at
+        self._measured_at += elapsed_s
+        self._measured_s += elapsed_s
+        self._measured_bytes += byte_count
+        is_large = self._measured_bytes >= (SAMPLE_BYTES if self._read_rates else 1)
+        if (is_large and not self._running_read_count) or self._measured_s >= SAMPLE_DURATION_S:
+            self._read_rates.append(self._measured_bytes / self._measured_s)
+            self._measured_bytes, self._measured_s = 0, 0.0

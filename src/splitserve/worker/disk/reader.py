@@ -14,9 +14,12 @@ from splitserve.errors import get_first_error
 from splitserve.worker.disk import monitor as disk_monitor
 from splitserve.worker.disk.monitor import DiskMonitor
 
-# The product is what an urgent load may have to wait for. See journal/layer-storage.md.
-THREAD_COUNT = 4
-JOB_BYTES = 2 * 2**20
+# A fast disk needs many large reads, and an urgent load waits for those in flight.
+# See journal/layer-storage.md.
+THREAD_COUNT = 8
+JOB_DURATION_S = 0.004
+MIN_JOB_BYTES = 256 * 2**10
+MAX_JOB_BYTES = 8 * 2**20
 ALIGNMENT = 4096  # Of a direct read's offset, size and address.
 
 _Result = TypeVar("_Result")
@@ -26,8 +29,16 @@ class DiskReader:
     def __init__(self, monitor: DiskMonitor) -> None:
         self.monitor = monitor
         self._threads = ThreadPoolExecutor(THREAD_COUNT, "disk")
+        # Several threads that hash small pages would spend their time passing on the GIL.
+        self.checksum_thread = ThreadPoolExecutor(1, "checksum")
         # With one more job ready for each thread, none waits for the event loop.
         self._job_slots = asyncio.Semaphore(2 * THREAD_COUNT)
+
+    @property
+    def job_bytes(self) -> int:
+        """How much one job should read. It is a multiple of `ALIGNMENT`."""
+        size = int(JOB_DURATION_S * self.monitor.get_status().read_rate)
+        return min(max(size - size % MIN_JOB_BYTES, MIN_JOB_BYTES), MAX_JOB_BYTES)
 
     async def run_jobs(self, jobs: Iterable[Callable[[], _Result]]) -> list[_Result]:
         """Run blocking jobs on the disk's threads, and return their results in any order.

@@ -1,6 +1,6 @@
 """Emulates a slower disk: one queue for all reads and writes, whatever the page cache holds."""
 
-import contextlib
+import errno
 import threading
 import time
 from pathlib import Path
@@ -17,9 +17,12 @@ class DiskRates(msgspec.Struct, frozen=True):
     read_rate: Annotated[float, msgspec.Meta(gt=0)]
     write_rate: Annotated[float, msgspec.Meta(gt=0)]
 
+    def divide_by(self, divisor: float) -> "DiskRates":
+        return DiskRates(self.read_rate / divisor, self.write_rate / divisor)
+
 
 class DiskThrottle:
-    """Follows the `DiskRates` in a JSON file, and imposes no limit until that exists."""
+    """Follows the `DiskRates` in a JSON file, and imposes no limit while that does not exist."""
 
     def __init__(self, path: Path) -> None:
         self._path = path
@@ -34,10 +37,17 @@ class DiskThrottle:
             now = time.monotonic()
             if now >= self._reload_at:
                 self._reload_at = now + RELOAD_INTERVAL_S
-                with contextlib.suppress(OSError, msgspec.DecodeError):  # It may be half written.
-                    self._rates = msgspec.json.decode(self._path.read_bytes(), type=DiskRates)
+                self._reload_rates()
             if self._rates is None:
                 return now
             rate = self._rates.write_rate if is_write else self._rates.read_rate
             self._idle_at = max(self._idle_at, now) + byte_count / rate
             return self._idle_at
+
+    def _reload_rates(self) -> None:
+        try:
+            self._rates = msgspec.json.decode(self._path.read_bytes(), type=DiskRates)
+        except FileNotFoundError:
+            self._rates = None
+        except msgspec.DecodeError as error:
+            raise OSError(errno.EINVAL, f"{self._path} is invalid: {error}") from None

@@ -13,7 +13,7 @@ from splitserve.worker.weights.blob_loader import BlobLoader
 from splitserve.worker.weights.blob_store import BlobStore
 from splitserve.worker.weights.buffers import WeightBuffers
 
-MAX_CONCURRENT_BLOBS = 4  # Some are hashed while others are read.
+MAX_CONCURRENT_BLOBS = 6  # Some are hashed while others are read.
 
 
 class _UnreadableBlobError(Exception):

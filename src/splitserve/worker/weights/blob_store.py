@@ -18,7 +18,6 @@ from pathlib import Path
 from blake3 import blake3
 
 from splitserve.errors import UserError
-from splitserve.worker.disk import reader as disk_reader
 from splitserve.worker.disk.reader import DiskReader
 from splitserve.worker.interface import CommandError
 
@@ -78,7 +77,7 @@ class BlobStore:
 
         After a failure or a cancellation, a read may still write to `target`.
         """
-        path, size = self._get_path(digest), disk_reader.JOB_BYTES
+        path, size = self._get_path(digest), self.disk.job_bytes
         extents = (
             (offset, target[offset : offset + size]) for offset in range(0, len(target), size)
         )
