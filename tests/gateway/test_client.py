@@ -37,7 +37,7 @@ async def run_command(*arguments, input_text="", expected_code=0):
     return (errors if expected_code else output).decode()
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM])
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGINT])
 async def test_stream_continues_after_its_gateway_fails(harness, tmp_path, signal_number):
     harness.log.position_limit = 5
     key_file = tmp_path / "keys"

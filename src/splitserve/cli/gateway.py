@@ -1,12 +1,15 @@
 """`splitserve gateway`."""
 
+import signal
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from splitserve.cli import options
-from splitserve.errors import UserError
+
+DRAIN_TIMEOUT_S = 300.0  # TimeoutStopSec in deploy/splitserve@.service must exceed it.
 
 
 def run_gateway(
@@ -28,13 +31,23 @@ def run_gateway(
         ),
     ] = None,
     api_key_file: Annotated[
-        Path | None, typer.Option(help="File with one accepted key per line.")
+        Path | None, typer.Option(help="One key per line, with its name and limits. Reloaded.")
     ] = None,
     admin_key: Annotated[
         str | None, typer.Option(envvar="SPLITSERVE_ADMIN_KEY", help="Key for the /admin routes.")
     ] = None,
     ssl_cert_file: Annotated[Path | None, typer.Option(help="PEM certificate for HTTPS.")] = None,
     ssl_key_file: Annotated[Path | None, typer.Option(help="PEM private key for HTTPS.")] = None,
+    audit_log: Annotated[
+        Path | None, typer.Option(help="File for the audit lines. Default: standard error.")
+    ] = None,
+    cors_origin: Annotated[
+        list[str] | None,
+        typer.Option(help="Web origin whose pages may call the API; repeat it or use commas."),
+    ] = None,
+    drain_timeout: Annotated[
+        float, typer.Option(min=0, help="Seconds that open requests get to finish after SIGTERM.")
+    ] = DRAIN_TIMEOUT_S,
     max_body_size: Annotated[
         str, typer.Option(metavar="SIZE", help="Largest accepted request body.")
     ] = "2MiB",
@@ -43,6 +56,7 @@ def run_gateway(
 ) -> None:
     """Serve the OpenAI-compatible HTTP API."""
     # Imported here so that the other commands start without FastAPI.
+    from splitserve.gateway.http.access import parse_origin
     from splitserve.gateway.server import Gateway, GatewaySettings
     from splitserve.model.tokenizer import load_tokenizer
 
@@ -55,21 +69,15 @@ def run_gateway(
         coordinators=options.parse_list(coordinator),
         max_body_size=options.parse_size(max_body_size),
         credentials=options.load_credentials(credentials),
-        api_keys=api_keys + (_read_keys(api_key_file) if api_key_file else []),
+        api_keys=api_keys,
+        api_key_file=api_key_file,
+        audit_log=audit_log,
+        cors_origins=list(map(parse_origin, options.parse_list(",".join(cors_origin or [])))),
         admin_key=admin_key,
         ssl_cert_file=ssl_cert_file,
         ssl_key_file=ssl_key_file,
     )
     tokenizer = load_tokenizer(model, alias=alias, chat_template_file=chat_template_file)
-    options.run_node(Gateway(settings, tokenizer).run())
-
-
-def _read_keys(path: Path) -> list[str]:
-    try:
-        lines = [line.strip() for line in path.read_text("utf-8-sig", "replace").splitlines()]
-    except OSError as error:
-        raise UserError(f"cannot read --api-key-file {path}: {error.strerror}") from None
-    keys = [line for line in lines if line and not line.startswith("#")]
-    if not keys:
-        raise UserError(f"--api-key-file {path} has no keys")
-    return keys
+    gateway = Gateway(settings, tokenizer)
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)  # Reload hooks send it, but files reload anyway.
+    options.run_node(gateway.run(), partial(gateway.start_drain, drain_timeout))

@@ -16,6 +16,7 @@ from urllib.parse import quote, urlsplit
 
 import aiohttp
 
+from splitserve.client.liveness import LivenessMonitor
 from splitserve.client.responses import (
     GatewayError,
     Json,
@@ -67,9 +68,12 @@ class AsyncClient:
             headers=self._headers,
             read_bufsize=MAX_EVENT_SIZE,
         )
+        self._monitors = {url: LivenessMonitor(self._http, url, self._urls) for url in self._urls}
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
+        for monitor in self._monitors.values():
+            await monitor.close()
         await self._http.close()
 
     def stream_completion(
@@ -123,7 +127,7 @@ class AsyncClient:
         while True:
             async with (
                 retries.run_attempt() as url,
-                asyncio.timeout(DEFAULT_TIMEOUTS.client_response_s),
+                self._monitors[url].limit_wait(DEFAULT_TIMEOUTS.client_response_s),
                 self._http.request(method, url + path, json=body) as response,
             ):
                 await check_response(response)
@@ -139,19 +143,20 @@ class AsyncClient:
         final_output = None
         while True:
             async with retries.run_attempt() as url, contextlib.AsyncExitStack() as resources:
-                async with asyncio.timeout(DEFAULT_TIMEOUTS.client_response_s):
+                monitor = self._monitors[url]
+                async with monitor.limit_wait(DEFAULT_TIMEOUTS.client_response_s):
                     method = "POST" if body else "GET"
                     request = self._http.request(method, url + path, json=body, headers=headers)
                     response = await resources.enter_async_context(request)
                     if final_output and response.status == 404:
                         break  # With `store` false, the gateway deleted it on delivery.
                     await check_response(response)
-                while (output := await read_output(response)).finish_reason is None:
+                while (output := await read_output(response, monitor)).finish_reason is None:
                     path, body = _get_stream_path(output.session_id, output.position), None
                     retries.failure_count = 0
                     yield output
                 final_output = output
-                while usage := await read_usage(response):
+                while usage := await read_usage(response, monitor):
                     final_output = replace(output, usage=usage)
                 break
         yield final_output

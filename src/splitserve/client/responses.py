@@ -1,6 +1,5 @@
 """Reads a gateway's responses: its errors, and the outputs of a stream."""
 
-import asyncio
 import contextlib
 import json
 from collections.abc import AsyncGenerator, Sequence
@@ -8,6 +7,8 @@ from dataclasses import dataclass, replace
 from typing import Any
 
 import aiohttp
+
+from splitserve.client.liveness import LivenessMonitor
 
 Json = dict[str, Any]
 
@@ -53,9 +54,9 @@ async def check_response(response: aiohttp.ClientResponse) -> None:
     raise GatewayError("http_error", f"HTTP {response.status} from {response.url}", retry_after_s)
 
 
-async def _read_chunk(response: aiohttp.ClientResponse) -> Json | None:
+async def _read_chunk(response: aiohttp.ClientResponse, monitor: LivenessMonitor) -> Json | None:
     """Return None for `[DONE]`."""
-    async with asyncio.timeout(CHUNK_TIMEOUT_S):
+    async with monitor.limit_wait(CHUNK_TIMEOUT_S):
         while (line := await response.content.readline()).endswith(b"\n"):
             if line.startswith(b"data: [DONE]"):
                 return None
@@ -67,8 +68,8 @@ async def _read_chunk(response: aiohttp.ClientResponse) -> Json | None:
     raise aiohttp.ClientPayloadError("the stream ended without [DONE]")
 
 
-async def read_output(response: aiohttp.ClientResponse) -> Output:
-    chunk = await _read_chunk(response)
+async def read_output(response: aiohttp.ClientResponse, monitor: LivenessMonitor) -> Output:
+    chunk = await _read_chunk(response, monitor)
     if chunk is None:
         raise aiohttp.ClientPayloadError("the stream ended without a finish_reason")
     choice = chunk["choices"][0]
@@ -87,9 +88,9 @@ async def read_output(response: aiohttp.ClientResponse) -> Output:
     )
 
 
-async def read_usage(response: aiohttp.ClientResponse) -> Json | None:
+async def read_usage(response: aiohttp.ClientResponse, monitor: LivenessMonitor) -> Json | None:
     """Call it after the final chunk. Return None at the end of the stream."""
-    chunk = await _read_chunk(response)
+    chunk = await _read_chunk(response, monitor)
     return None if chunk is None else dict(chunk["usage"])
 
 

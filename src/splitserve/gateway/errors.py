@@ -4,6 +4,7 @@ from typing import Any
 
 import msgspec
 from starlette.responses import JSONResponse
+from starlette.types import Receive, Scope, Send
 
 from splitserve.protocol.session import RefusalCode, Refused
 
@@ -28,15 +29,34 @@ class JsonResponse(JSONResponse):
         return msgspec.json.encode(content)
 
 
+class ErrorResponse(JsonResponse):
+    def __init__(self, error: "ApiError") -> None:
+        super().__init__(error.build_body(), error.status)
+        self._code = error.code
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        scope["state"]["error_code"] = self._code  # For the audit line.
+        await super().__call__(scope, receive, send)
+
+
 class ApiError(Exception):
     """`code` names the cause, and `field` the part of the request that is invalid."""
 
-    def __init__(self, status: int, code: str, message: str, field: str | None = None) -> None:
+    def __init__(
+        self,
+        status: int,
+        code: str,
+        message: str,
+        field: str | None = None,
+        *,
+        retry_after_s: int = RETRY_AFTER_S,
+    ) -> None:
         super().__init__(message)
         self.status = status
         self.code = code
         self.message = message
         self.field = field
+        self.retry_after_s = retry_after_s
 
     @classmethod
     def from_refusal(cls, refusal: Refused) -> "ApiError":
@@ -58,9 +78,13 @@ class ApiError(Exception):
         }
 
     def build_response(self) -> JsonResponse:
-        response = JsonResponse(self.build_body(), self.status)
+        response = ErrorResponse(self)
         if self.is_retryable:
-            response.headers["Retry-After"] = str(RETRY_AFTER_S)
+            response.headers["Retry-After"] = str(self.retry_after_s)
         elif self.status == 401:
             response.headers["WWW-Authenticate"] = "Bearer"
         return response
+
+
+def create_stopping_error() -> ApiError:
+    return ApiError(503, "gateway_stopping", "this gateway is stopping; use another one")

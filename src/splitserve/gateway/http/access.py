@@ -3,24 +3,22 @@
 The gateway has only pure ASGI middleware: `@app.middleware` quadruples a stream chunk's CPU time.
 """
 
-import hashlib
-import hmac
 import re
-import time
 from collections import defaultdict
 from collections.abc import Sequence
+from dataclasses import replace
 
 from starlette.datastructures import Headers
 from starlette.requests import Request
 from starlette.types import ASGIApp, Receive, Scope, Send
 
+from splitserve.errors import UserError
 from splitserve.gateway.errors import ApiError
 from splitserve.gateway.http.connection import get_connection
+from splitserve.gateway.keys.key_store import ANONYMOUS_KEY, KeyStore
 from splitserve.gateway.limits.work_queue import WorkQueue
 from splitserve.gateway.monitoring.dashboard_routes import STATIC_FILES
 from splitserve.rpc.address import is_loopback
-
-ANONYMOUS_TENANT = "anonymous"
 
 _AUTHORITY = r"(?:\[(?P<ipv6>[^\]]+)\]|(?P<host>[^:]+))(?::[0-9]+)?"
 _HOST = re.compile(_AUTHORITY)
@@ -28,56 +26,67 @@ _ORIGIN = re.compile(f"https?://{_AUTHORITY}")
 
 
 class AccessMiddleware:
-    """Sets `request.state.tenant` and its `work_queue`, or refuses without reading the body.
+    """Sets `key`, `is_admin`, `tenant` and `work_queue` in `request.state`, or refuses.
 
-    The tenant of a public route is None.
+    A refusal reads no body. The tenant of a public route is None.
     """
 
-    def __init__(self, app: ASGIApp, api_keys: Sequence[str], admin_key: str | None) -> None:
+    def __init__(self, app: ASGIApp, keys: KeyStore, cors_origins: Sequence[str]) -> None:
         self._app = app
-        self._api_digests = [_hash_key(key) for key in api_keys]
-        self._admin_digests = [_hash_key(admin_key)] if admin_key else []
+        self._keys = keys
+        self._cors_origins = cors_origins
         self._work_queues: defaultdict[str | None, WorkQueue] = defaultdict(WorkQueue)
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         app, request, tenant = self._app, Request(scope), None
         try:
-            tenant = self._authenticate_request(scope["path"], request.headers)
+            tenant = self._authenticate_request(request)
         except ApiError as error:
             app = error.build_response()
         if tenant is None:
             get_connection(request).discard_request()
-        request.state.start_time = time.monotonic()
         request.state.tenant, request.state.work_queue = tenant, self._work_queues[tenant]
         await self._work_queues[tenant].wait_for_start()
         await app(scope, receive, send)
 
-    def _authenticate_request(self, path: str, headers: Headers) -> str | None:
-        if not self._api_digests:
+    def _authenticate_request(self, request: Request) -> str | None:
+        keys, path, headers = self._keys, request.scope["path"], request.headers
+        if not keys.is_key_required:
             _check_host(headers)
         if path == "/health" or path in STATIC_FILES:
             return None
-        scheme, _, key = headers.get("Authorization", "").partition(" ")
-        digest = _hash_key(key.strip() if scheme.lower() == "bearer" else "")
-        if not _contains_digest(self._admin_digests, digest):
-            if not self._api_digests:
+        scheme, _, secret = headers.get("Authorization", "").partition(" ")
+        key = keys.find_key(secret.strip()) if scheme.lower() == "bearer" else None
+        is_admin = key is not None and key is keys.admin_key
+        is_admin_route = path.startswith("/admin/")
+        if not keys.is_key_required:
+            is_listed = headers.get("Origin") in self._cors_origins and not is_admin_route
+            if not (is_admin or is_listed):
                 _check_origin(headers)
-            elif not _contains_digest(self._api_digests, digest):
-                message = "Authorization must be `Bearer KEY` with a valid API key"
-                raise ApiError(401, "invalid_api_key", message, "Authorization")
-            if path.startswith("/admin/") and (self._api_digests or self._admin_digests):
-                message = "Authorization must have the key given to the gateway as --admin-key"
-                raise ApiError(403, "admin_key_required", message, "Authorization")
-        return digest if self._api_digests else ANONYMOUS_TENANT
+            key = replace(key, tenant=ANONYMOUS_KEY.tenant) if key else ANONYMOUS_KEY
+        elif key is None:
+            message = "Authorization must be `Bearer KEY` with a valid API key"
+            raise ApiError(401, "invalid_api_key", message, "Authorization")
+        request.state.key, request.state.is_admin = key, is_admin
+        if is_admin_route and not is_admin and (keys.is_key_required or keys.admin_key):
+            message = "Authorization must have the key given to the gateway as --admin-key"
+            raise ApiError(403, "admin_key_required", message, "Authorization")
+        return key.tenant
 
 
-def _hash_key(key: str) -> str:
-    return hashlib.sha256(b"splitserve tenant\0" + key.encode()).hexdigest()[:32]
+def parse_origin(text: str) -> str:
+    """Return a `--cors-origin` as a browser sends it."""
+    origin = text.lower().removesuffix("/")
+    if origin != "*" and not (_ORIGIN.fullmatch(origin) and _is_bare_authority(origin)):
+        raise UserError(
+            f"--cors-origin {text!r} must be * or a scheme and a host without a path or a "
+            "wildcard, as in https://chat.example.com"
+        )
+    return origin.removesuffix(":443" if origin.startswith("https:") else ":80")
 
 
-def _contains_digest(digests: Sequence[str], digest: str) -> bool:
-    """Take the same time whichever digest matches, and however many characters do."""
-    return sum(hmac.compare_digest(digest, candidate) for candidate in digests) > 0
+def _is_bare_authority(origin: str) -> bool:
+    return re.search(r"[/?#@*\s]", origin.partition("://")[2]) is None
 
 
 def _check_host(headers: Headers) -> None:

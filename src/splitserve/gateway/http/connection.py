@@ -102,6 +102,10 @@ class HttpConnection(HttpToolsProtocol):
             return self._was_acknowledged_at_eof
         return self._count_unacknowledged_bytes() == 0
 
+    @property
+    def has_unacknowledged_bytes(self) -> bool:
+        return bool(self.transport and self._count_unacknowledged_bytes())
+
     async def wait_for_acknowledgement(self) -> None:
         interval_s, max_interval_s = ACKNOWLEDGEMENT_POLL_INTERVALS_S
         while not self.is_acknowledged:

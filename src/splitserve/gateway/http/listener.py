@@ -14,6 +14,7 @@ from collections import OrderedDict
 
 import uvicorn
 
+from splitserve.gateway.http.certificate import ServerCertificate
 from splitserve.gateway.http.connection import HttpConnection
 from splitserve.rpc.address import create_listen_error
 
@@ -31,8 +32,16 @@ TIMEOUT_CHECK_INTERVAL_S = 0.5
 class Listener:
     """Binds its port on creation. It accepts by itself, so that TLS handshakes count too."""
 
-    def __init__(self, host: str, port: int, server: uvicorn.Server, max_count: int) -> None:
+    def __init__(
+        self,
+        host: str,
+        port: int,
+        server: uvicorn.Server,
+        certificate: ServerCertificate | None,
+        max_count: int,
+    ) -> None:
         self._server = server
+        self._certificate = certificate
         self._max_count = max_count
         self._socket = _create_socket(host, port)
         self.port: int = self._socket.getsockname()[1]
@@ -56,6 +65,13 @@ class Listener:
                 loop.remove_reader(self._socket.fileno())
                 for connection in list(self._connections):
                     connection.abort()
+
+    def has_undelivered_responses(self) -> bool:
+        """Return whether a request is open, or a client has yet to receive a finished response."""
+        return any(
+            connection not in self._idle_connections or connection.has_unacknowledged_bytes
+            for connection in self._connections
+        )
 
     def close(self) -> None:
         self._socket.close()
@@ -97,7 +113,8 @@ class Listener:
                 next(iter(self._idle_connections)).abort()
 
     async def _open_connection(self, connection: HttpConnection, tcp_socket: socket.socket) -> None:
-        loop, context = asyncio.get_running_loop(), self._server.config.ssl
+        loop = asyncio.get_running_loop()
+        context = self._certificate.context if self._certificate else None
         try:
             await loop.connect_accepted_socket(lambda: connection, tcp_socket, ssl=context)
         except OSError:  # The TLS handshake failed, or the client has gone.

@@ -1,5 +1,6 @@
 """The routes that describe the model and the cluster, and change its workers."""
 
+import asyncio
 import time
 from functools import partial
 from typing import Any, Literal
@@ -8,13 +9,15 @@ from fastapi import APIRouter, Request, Response
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from splitserve.errors import UserError
-from splitserve.gateway.errors import ApiError, JsonResponse
+from splitserve.gateway.errors import ApiError, JsonResponse, create_stopping_error
+from splitserve.gateway.keys.key_store import get_api_key
 from splitserve.gateway.limits.request_scope import get_request_scope
 from splitserve.gateway.limits.work_queue import get_work_queue
 from splitserve.gateway.monitoring.clock_skew import describe_skew
-from splitserve.gateway.monitoring.metrics import Metrics
+from splitserve.gateway.monitoring.metrics import KeyMetrics, Metrics
 from splitserve.gateway.openai import requests
 from splitserve.gateway.sessions.coordinators import Command, CoordinatorPool
+from splitserve.gateway.sessions.operations import SessionClient
 from splitserve.model.tokenizer import Tokenizer
 from splitserve.protocol.session import ChangeGroup, ChangeWorker
 from splitserve.rpc.address import parse_address
@@ -24,7 +27,10 @@ _GROUP_ACTIONS: tuple[Literal["add", "drain"], ...] = ("add", "drain")
 
 
 class ClusterRoutes:
-    def __init__(self, pool: CoordinatorPool, tokenizer: Tokenizer, metrics: Metrics) -> None:
+    def __init__(
+        self, pool: CoordinatorPool, tokenizer: Tokenizer, metrics: Metrics, sessions: SessionClient
+    ) -> None:
+        self._sessions = sessions
         self._pool = pool
         self._tokenizer = tokenizer
         self._metrics = metrics
@@ -71,6 +77,8 @@ class ClusterRoutes:
         return JsonResponse(body | {"clock_skew": describe_skew(nodes), "nodes": nodes})
 
     async def check_health(self) -> Response:
+        if self._sessions.is_draining:
+            raise create_stopping_error()
         # This route needs no key, so it does not name nodes or models.
         status = self._pool.get_status()
         if status is None or status.state == "unavailable":
@@ -81,9 +89,12 @@ class ClusterRoutes:
 
     async def get_metrics(self, request: Request) -> Response:
         render = partial(generate_latest, self._metrics.registry)
-        return Response(
-            await get_work_queue(request).run_call(render), media_type=CONTENT_TYPE_LATEST
-        )
+        content = await get_work_queue(request).run_call(render)
+        key, usage_by_name = get_api_key(request), self._metrics.usage_by_name
+        names = usage_by_name if request.state.is_admin or key.metrics == "all" else [key.name]
+        key_metrics = KeyMetrics({name: usage_by_name[name] for name in names})
+        content += await asyncio.to_thread(generate_latest, key_metrics)  # There may be thousands.
+        return Response(content, media_type=CONTENT_TYPE_LATEST)
 
     async def change_worker(self, request: Request, name: str, action: str) -> Response:
         known_action = next((known for known in _WORKER_ACTIONS if known == action), None)

@@ -2,7 +2,7 @@
 
 import time
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from itertools import accumulate
 from typing import get_args
 
@@ -16,6 +16,7 @@ from prometheus_client.core import (
 )
 from prometheus_client.registry import Collector
 
+from splitserve.gateway.keys.usage import KeyUsage, UsageByName
 from splitserve.gateway.sessions.coordinators import CoordinatorPool
 from splitserve.gateway.sessions.metadata import get_prompt_ids
 from splitserve.protocol.nodes import NodeStatus, Role
@@ -83,12 +84,33 @@ class TokenMetrics(Collector):
         )
 
 
+class KeyMetrics(Collector):
+    """Outside the registry, because the keys that it shows depend on who asks."""
+
+    def __init__(self, usage_by_name: Mapping[str, KeyUsage]) -> None:
+        self._usage_by_name = usage_by_name
+
+    def collect(self) -> Iterator[Metric]:
+        requests = _create_counter("key_requests", "Ended requests.", "key", "status", "error")
+        prompts = _create_counter("key_prompt_tokens", "Prompt tokens of new sessions.", "key")
+        outputs = _create_counter("key_generation_tokens", "Generated tokens.", "key")
+        sessions = _create_gauge("key_open_sessions", "Sessions that generate or wait.", "key")
+        for name, usage in self._usage_by_name.items():
+            for (status, error), count in list(usage.response_counts.items()):
+                requests.add_metric([name, str(status), error], count)
+            prompts.add_metric([name], usage.prompt_token_count)
+            outputs.add_metric([name], usage.generation_token_count)
+            sessions.add_metric([name], len(usage.open_sessions))
+        yield from (requests, prompts, outputs, sessions)
+
+
 class Metrics(Collector):
     """This gateway's traffic, and the counters and gauges of the active coordinator."""
 
     def __init__(self, pool: CoordinatorPool) -> None:
         self._pool = pool
         self.tokens = TokenMetrics()
+        self.usage_by_name = UsageByName(KeyUsage)
         self._local_names = {metric.name.removeprefix(PREFIX) for metric in self.tokens.collect()}
         self.registry = CollectorRegistry()
         self.prompt_tokens = self._add_counter("prompt_tokens", "Prompt tokens of new sessions.")
@@ -151,7 +173,8 @@ class Metrics(Collector):
 class RequestMetrics:
     """Measures one session of an HTTP request. Tokens replayed from the log are not counted."""
 
-    def __init__(self, metrics: Metrics, start_time: float) -> None:
+    def __init__(self, metrics: Metrics, key_name: str, start_time: float) -> None:
+        self._usage = metrics.usage_by_name[key_name]
         self._metrics = metrics
         self._start_time = start_time
         self._is_new_session = False
@@ -161,11 +184,13 @@ class RequestMetrics:
         self._is_new_session = True
         prompt_length = len(get_prompt_ids(request))
         self._metrics.prompt_tokens.inc(prompt_length)
+        self._usage.prompt_token_count += prompt_length
         self._metrics.prompt_lengths.observe(prompt_length)
 
     def record_tokens(self, token_count: int) -> None:
         now, tokens = time.monotonic(), self._metrics.tokens
         tokens.token_count += token_count
+        self._usage.generation_token_count += token_count
         if self._last_token_time is not None:
             gap_s = now - self._last_token_time
             tokens.gap_counts[bisect_left(_TOKEN_BUCKETS, gap_s)] += 1
@@ -175,6 +200,10 @@ class RequestMetrics:
         elif self._is_new_session:
             self._metrics.first_token_latency.observe(now - self._start_time)
         self._last_token_time = now
+
+    def get_gap(self, now: float) -> float:
+        """Return the seconds since the last token, or 0 before the first."""
+        return 0.0 if self._last_token_time is None else now - self._last_token_time
 
     def record_finish(self, finish_reason: str) -> None:
         if self._last_token_time is not None:
@@ -219,3 +248,7 @@ def _collect_redundancy(status: ClusterStatus) -> Iterator[Metric]:
 
 def _create_gauge(name: str, description: str, *labels: str) -> GaugeMetricFamily:
     return GaugeMetricFamily(PREFIX + name, description, labels=labels)
+
+
+def _create_counter(name: str, description: str, *labels: str) -> CounterMetricFamily:
+    return CounterMetricFamily(PREFIX + name, description, labels=labels)

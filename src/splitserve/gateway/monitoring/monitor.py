@@ -9,6 +9,7 @@ import math
 import statistics
 import time
 from collections import deque
+from collections.abc import Callable
 from typing import NoReturn
 
 import msgspec
@@ -16,7 +17,7 @@ from msgspec.structs import replace
 
 from splitserve.gateway.monitoring.clock_skew import describe_skew
 from splitserve.gateway.monitoring.events import describe_changes, describe_node_changes
-from splitserve.gateway.monitoring.metrics import Metrics
+from splitserve.gateway.monitoring.metrics import STALL_THRESHOLD_S, Metrics
 from splitserve.gateway.monitoring.recovery import (
     RATE_WINDOWS_S,
     LagHistory,
@@ -50,6 +51,7 @@ class TrafficSample(msgspec.Struct):
     tokens_per_s: float
     mean_gap_s: float
     longest_stall_s: float  # Of the stalls that ended in the interval, or 0.
+    ongoing_stall_s: float  # The longest that had not ended by then, or 0.
 
 
 class Activity(msgspec.Struct):
@@ -64,8 +66,11 @@ class Activity(msgspec.Struct):
 
 
 class Monitor:
-    def __init__(self, pool: CoordinatorPool) -> None:
-        self.metrics = Metrics(pool)
+    def __init__(
+        self, pool: CoordinatorPool, metrics: Metrics, get_longest_gap: Callable[[], float]
+    ) -> None:
+        self._metrics = metrics
+        self._get_longest_gap = get_longest_gap
         self._pool = pool
         self._events: deque[Event] = deque(maxlen=MAX_EVENT_COUNT)
         self._samples: deque[TrafficSample] = deque(maxlen=MAX_SAMPLE_COUNT)
@@ -120,16 +125,19 @@ class Monitor:
             self._log_recovery(now)
 
     async def _sample_traffic(self) -> NoReturn:
-        tokens = self.metrics.tokens
+        tokens = self._metrics.tokens
         while True:
             start_time, token_count = time.monotonic(), tokens.token_count
             gap_count, gap_sum_s = sum(tokens.gap_counts), tokens.gap_sum_s
             await asyncio.sleep(TRAFFIC_INTERVAL_S)
             rate = (tokens.token_count - token_count) / (time.monotonic() - start_time)
             mean_gap_s = (tokens.gap_sum_s - gap_sum_s) / max(sum(tokens.gap_counts) - gap_count, 1)
-            stall_s = self.metrics.stalls.pop_maximum()
+            stall_s = self._metrics.stalls.pop_maximum()
             state = self._state or "unavailable"
-            self._samples.append(TrafficSample(time.time(), state, rate, mean_gap_s, stall_s))
+            gap_s = self._get_longest_gap()
+            ongoing_s = gap_s if gap_s > STALL_THRESHOLD_S else 0.0
+            sample = TrafficSample(time.time(), state, rate, mean_gap_s, stall_s, ongoing_s)
+            self._samples.append(sample)
 
     async def _send_reports(self) -> NoReturn:
         nodes = self._pool.nodes
@@ -153,11 +161,11 @@ class Monitor:
         all_nodes = self._pool.nodes.list_nodes(status)
         nodes = [node for node in all_nodes if node.role != "worker"]
         for severity, message in describe_node_changes(self._node_states, nodes):
-            self._add_event(severity, message)
+            self.add_event(severity, message)
         self._node_states |= {node.address: node.state for node in nodes}
         clock_skew = describe_skew(all_nodes)
         if clock_skew and not self._has_clock_skew:
-            self._add_event("warning", f"{clock_skew}; check NTP")
+            self.add_event("warning", f"{clock_skew}; check NTP")
         self._has_clock_skew = clock_skew is not None
 
     def _record_changes(self, status: ClusterStatus | None, now: float) -> None:
@@ -165,7 +173,7 @@ class Monitor:
             self._term = active.term
             # A new coordinator reports each worker as down until it has connected.
             self._takeover_ends_at = now + self._pool.timeouts.worker_down_s
-            self._add_event("info", f"{active.name} is the active coordinator")
+            self.add_event("info", f"{active.name} is the active coordinator")
         if status is None:
             self._record_state("unavailable", str(self._pool.get_outage()), set())
             return
@@ -173,17 +181,17 @@ class Monitor:
             self._takeover_ends_at = now
         if now >= self._takeover_ends_at:
             for severity, message in describe_changes(self._last_status or status, status):
-                self._add_event(severity, message)
+                self.add_event(severity, message)
             self._last_status = status
             self._record_state(status.state, status.reason, set(status.degraded_roles))
 
     def _record_state(self, state: ClusterState, reason: str | None, roles: set[str]) -> None:
         if state != self._state or roles - self._degraded_roles:
             cause = f": {reason}" if reason else ""
-            self._add_event(_SEVERITIES[state], f"the cluster is {state}{cause}")
+            self.add_event(_SEVERITIES[state], f"the cluster is {state}{cause}")
         self._state, self._degraded_roles = state, roles
 
-    def _add_event(self, severity: Severity, message: str) -> None:
+    def add_event(self, severity: Severity, message: str) -> None:
         self._events.append(Event(time.time(), severity, message))
         logger.log(logging.INFO if severity == "info" else logging.WARNING, "%s", message)
 

@@ -20,6 +20,7 @@ from splitserve.protocol.session import SessionRequest
 
 MAX_IDEMPOTENCY_KEY_LENGTH = 255
 MAX_CHOICES_PER_PROMPT = 16
+MAX_USER_LENGTH = 256
 # Decoding holds the GIL, and each array or object adds work for the garbage collector. Without
 # this limit, one body of empty arrays stalls every stream (journal/gateway-event-loop.md).
 MAX_BRACKET_COUNT = 65536
@@ -124,9 +125,18 @@ def build_session_requests(
             max_tokens=generation.max_tokens,
             stop_token_ids=generation.stop_token_ids,
             metadata=msgspec.msgpack.encode(metadata),
+            team=request.state.key.team,
+            user=normalize_user(body.get("user") or body.get("safety_identifier")),
         )
         for generation in generations
     ]
+
+
+def normalize_user(user: object) -> str:
+    """No `user` is refused, since it affects no token. An object counts as its `id`."""
+    if isinstance(user, dict):
+        user = user.get("id")
+    return str(user)[:MAX_USER_LENGTH] if isinstance(user, str | int) else ""
 
 
 def check_repeated_request(request: SessionRequest, stored_request: SessionRequest) -> None:

@@ -88,6 +88,7 @@ class EventStream(Response):
                 last_events = b""
             last_events += self._encoder.encode_end()
         except ApiError as error:
+            scope["state"]["error_code"] = error.code
             last_events = self._encoder.encode_error(error)
         finally:
             self._keepalive_timer.cancel()

@@ -64,6 +64,11 @@ class SessionFeed(Exchange):
         snapshot = self.snapshot
         return bool(snapshot and not snapshot.is_partial and len(snapshot.token_ids) >= position)
 
+    def get_gap(self, now: float) -> float:
+        """Return for how many seconds a started answer has been waiting for its next token."""
+        is_open = self.snapshot and not (self.snapshot.finish_reason or self.error)
+        return self._metrics.get_gap(now) if is_open else 0.0
+
     def build_query(self, channel: int, *, subscribe: bool) -> GetSession:
         snapshot = self.snapshot
         known = (hash_request(snapshot.request), len(snapshot.token_ids)) if snapshot else (b"", 0)

@@ -63,5 +63,9 @@ def parse_response_id(response_id: str) -> str:
     return f"sess-{match[1]}"
 
 
+def is_public_id(text: str) -> bool:
+    return bool(_COMPLETION_ID.fullmatch(text) or _RESPONSE_ID.fullmatch(text))
+
+
 def create_not_found_error(public_id: str) -> ApiError:
     return ApiError(404, "session_not_found", f"session {public_id[:100]!r} does not exist")

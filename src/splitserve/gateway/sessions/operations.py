@@ -1,20 +1,31 @@
 """The operations on sessions that the routes of every API share."""
 
 import asyncio
+import contextlib
+import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 from starlette.requests import Request
 
-from splitserve.gateway.errors import RETRY_AFTER_S, ApiError
+from splitserve.gateway.errors import RETRY_AFTER_S, ApiError, create_stopping_error
+from splitserve.gateway.http.connection import get_connection
+from splitserve.gateway.keys.audit import AuditRecord, get_audit_record
+from splitserve.gateway.keys.key_store import get_api_key
 from splitserve.gateway.limits.request_scope import get_request_scope
 from splitserve.gateway.limits.work_queue import get_work_queue
 from splitserve.gateway.monitoring.metrics import Metrics, RequestMetrics
 from splitserve.gateway.openai.requests import check_repeated_request
 from splitserve.gateway.sessions.coordinators import Command, CoordinatorPool
 from splitserve.gateway.sessions.feed import SessionFeed, SessionKey
-from splitserve.gateway.sessions.ids import create_not_found_error, derive_session_id
+from splitserve.gateway.sessions.ids import (
+    create_not_found_error,
+    derive_session_id,
+    format_completion_id,
+    format_response_id,
+    parse_completion_id,
+)
 from splitserve.gateway.sessions.metadata import get_metadata
 from splitserve.gateway.sessions.reader import SessionReader
 from splitserve.gateway.sessions.subscription import Subscription
@@ -69,16 +80,41 @@ async def _wait_for_texts(choices: Sequence[Choice]) -> list[str]:
         await changed.wait()
 
 
+def _record_usage(record: AuditRecord, choices: Sequence[Choice]) -> None:
+    readers = [choice.reader for choice in choices]
+    metadata, session = readers[0].metadata, readers[0].snapshot.request
+    prompt_readers = readers[:: metadata.choice_count // metadata.prompt_count]
+    record.id = format_completion_id(session.session_id, len(choices))
+    if metadata.response:
+        record.id = format_response_id(session.session_id)
+    record.user = session.user or None
+    record.prompt_tokens = sum(reader.prompt_length for reader in prompt_readers)
+    record.cached_tokens = sum(reader.snapshot.cached_token_count for reader in prompt_readers)
+    record.completion_tokens = sum(reader.position for reader in readers)
+    if all(reader.finish_reason and not reader.has_unread_tokens for reader in readers):
+        record.finish_reason = readers[0].finish_reason
+
+
 class SessionClient:
     """Acts for the tenant of `request`. Its subscriptions end with the request."""
 
     def __init__(self, pool: CoordinatorPool, tokenizer: Tokenizer, metrics: Metrics) -> None:
+        self.is_draining = False  # If so, no request may start or resume an answer.
         self._pool = pool
         self._tokenizer = tokenizer
         self._metrics = metrics
         self._background_ids: set[str] = set()
         self._feeds: dict[SessionKey, SessionFeed] = {}
         self._deletions: set[asyncio.Task[None]] = set()
+
+    @property
+    def has_background_work(self) -> bool:
+        return bool(self._background_ids or self._deletions)
+
+    def get_longest_gap(self) -> float:
+        """Return the longest time for which a started answer has been without a token."""
+        now = time.monotonic()
+        return max((feed.get_gap(now) for feed in self._feeds.values()), default=0.0)
 
     def close(self) -> None:
         for deletion in self._deletions:
@@ -88,8 +124,11 @@ class SessionClient:
         self, request: Request, sessions: Sequence[SessionRequest]
     ) -> list[Choice]:
         """Create a session for each choice, unless it exists. `sessions` has one per prompt."""
-        session = sessions[0]
-        get_request_scope(request).reserve_requests(get_metadata(session).choice_count - 1)
+        session, key = sessions[0], get_api_key(request)
+        get_audit_record(request).user = session.user or None
+        completion_id = format_completion_id(session.session_id, get_metadata(session).choice_count)
+        self._reserve_for_request(request, parse_completion_id(completion_id))
+        self._metrics.usage_by_name[key.name].admit_request(key, time.monotonic())
         subscription = self._subscribe_for_request(request, session.session_id, session)
         first = await self._wait_for_choice(request, 0, subscription)
         # A repeated request may have drawn another seed, so the rest derive from the stored one.
@@ -116,12 +155,13 @@ class SessionClient:
             raise
         for choice in others:  # One may remain from an earlier use of the idempotency key.
             check_repeated_request(session, choice.reader.snapshot.request)
-        return [first, *others]
+        return self._audit_choices(request, [first, *others])
 
     async def resume_choices(self, request: Request, session_ids: Sequence[str]) -> list[Choice]:
-        get_request_scope(request).reserve_requests(len(session_ids) - 1)
+        self._reserve_for_request(request, session_ids)
         subscriptions = [self._subscribe_for_request(request, id_) for id_ in session_ids]
-        return [await self._wait_for_choice(request, *item) for item in enumerate(subscriptions)]
+        choices = [await self._wait_for_choice(request, *item) for item in enumerate(subscriptions)]
+        return self._audit_choices(request, choices)
 
     async def collect_texts(self, request: Request, choices: Sequence[Choice]) -> list[str]:
         """Return the whole answers, for a request without `stream`."""
@@ -171,6 +211,8 @@ class SessionClient:
         session_id = snapshot.request.session_id
         if snapshot.finish_reason is not None or session_id in self._background_ids:
             return
+        resources = contextlib.ExitStack()
+        resources.enter_context(self._reserve_sessions(request, [session_id]))
         self._background_ids.add(session_id)
         subscription = self._subscribe_to_session(request, session_id)
 
@@ -179,6 +221,7 @@ class SessionClient:
                 subscription.finish_session(subscription.finish_reason)
             if subscription.finish_reason or subscription.error:
                 subscription.close()
+                resources.close()
                 self._background_ids.discard(session_id)
 
         subscription.on_change = release_if_ended
@@ -196,10 +239,29 @@ class SessionClient:
                 return
             await asyncio.sleep(RETRY_AFTER_S)
 
+    def _reserve_sessions(
+        self, request: Request, session_ids: Sequence[str]
+    ) -> contextlib.AbstractContextManager[None]:
+        key = get_api_key(request)
+        return self._metrics.usage_by_name[key.name].reserve_sessions(key, session_ids)
+
+    def _reserve_for_request(self, request: Request, session_ids: Sequence[str]) -> None:
+        if self.is_draining:
+            # The retry of a client behind a TCP load balancer must not reach this gateway again.
+            get_connection(request).cycle.keep_alive = False
+            raise create_stopping_error()
+        request_scope = get_request_scope(request)
+        request_scope.reserve_requests(len(session_ids) - 1)
+        request_scope.enter_context(self._reserve_sessions(request, session_ids))
+
+    def _audit_choices(self, request: Request, choices: list[Choice]) -> list[Choice]:
+        get_request_scope(request).callback(_record_usage, get_audit_record(request), choices)
+        return choices
+
     def _subscribe_to_session(
         self, request: Request, session_id: str, session: SessionRequest | None = None
     ) -> Subscription:
-        metrics = RequestMetrics(self._metrics, request.state.start_time)
+        metrics = RequestMetrics(self._metrics, get_api_key(request).name, request.state.start_time)
         key = SessionKey(request.state.tenant, session_id)
         return Subscription(self._pool, self._feeds, get_work_queue(request), metrics, key, session)
 

@@ -1,0 +1,103 @@
+"""Tells a silent gateway from one whose answer is only queued or slow.
+
+Silence alone proves nothing, so the client asks for `/health`. It gives a gateway up only when that
+gets no response although another gateway's does. Any HTTP status counts as a response.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import AsyncIterator, Sequence
+
+import aiohttp
+
+SILENCE_S = 0.15  # Without a byte on any of the gateway's connections, before a probe.
+CHECK_INTERVAL_S = 0.05
+# Waits are counted in intervals, so that a pause of this process is not taken for the gateway's.
+PROBE_INTERVAL_COUNT = 2  # Until the other gateways are probed.
+COMPARISON_INTERVAL_COUNT = 3  # After one of them has responded.
+PROBE_TIMEOUT_S = 2.0
+
+
+class LivenessMonitor:
+    """Watches one gateway while any call waits for it. All calls share one probe."""
+
+    def __init__(self, http: aiohttp.ClientSession, url: str, all_urls: Sequence[str]) -> None:
+        self._http = http
+        self._url = url
+        self._other_urls = set(all_urls) - {url}
+        self._timeouts: set[asyncio.Timeout] = set()
+        self._silent_since = 0.0
+        self._task: asyncio.Task[None] | None = None
+
+    @contextlib.asynccontextmanager
+    async def limit_wait(self, timeout_s: float) -> AsyncIterator[None]:
+        """Raise `TimeoutError` after `timeout_s`, or as soon as the gateway is found silent."""
+        if not self._timeouts:
+            self._silent_since = time.monotonic()
+        if self._other_urls and (self._task is None or self._task.done()):
+            self._task = asyncio.create_task(self._watch_gateway())
+        async with asyncio.timeout(timeout_s) as timeout:
+            self._timeouts.add(timeout)
+            try:
+                yield
+            finally:
+                self._timeouts.discard(timeout)
+        self._silent_since = time.monotonic()
+
+    async def close(self) -> None:
+        if self._task is not None:
+            self._task.cancel()
+            await asyncio.wait([self._task])
+
+    async def _watch_gateway(self) -> None:
+        while self._timeouts:
+            silent_since = self._silent_since
+            if (delay_s := silent_since + SILENCE_S - time.monotonic()) > 0:
+                await asyncio.sleep(delay_s)
+                continue
+            if await self._is_unresponsive() and self._silent_since == silent_since:
+                for timeout in self._timeouts:
+                    if not timeout.expired():
+                        timeout.reschedule(0)
+            self._silent_since = time.monotonic()
+
+    async def _is_unresponsive(self) -> bool:
+        probe = asyncio.create_task(self._probe_gateway(self._url))
+        others: list[asyncio.Task[bool]] = []
+        try:
+            if await _wait_for_response(probe, PROBE_INTERVAL_COUNT):
+                return False
+            others = [asyncio.create_task(self._probe_gateway(url)) for url in self._other_urls]
+            while not any(map(_has_response, others)):
+                if await _wait_for_response(probe, 1) or all(map(_has_failed, others)):
+                    return False
+            return not await _wait_for_response(probe, COMPARISON_INTERVAL_COUNT)
+        finally:
+            for task in (probe, *others):
+                task.cancel()
+
+    async def _probe_gateway(self, url: str) -> bool:
+        try:
+            async with (
+                asyncio.timeout(PROBE_TIMEOUT_S),
+                self._http.get(f"{url}/health") as response,
+            ):
+                await response.read()
+        except (aiohttp.ClientError, TimeoutError):
+            return False
+        return True
+
+
+def _has_response(probe: asyncio.Task[bool]) -> bool:
+    return probe.done() and probe.result()
+
+
+def _has_failed(probe: asyncio.Task[bool]) -> bool:
+    return probe.done() and not probe.result()
+
+
+async def _wait_for_response(probe: asyncio.Task[bool], interval_count: int) -> bool:
+    for _ in range(interval_count):
+        await asyncio.wait([probe], timeout=CHECK_INTERVAL_S)
+    return _has_response(probe)
