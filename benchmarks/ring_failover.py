@@ -13,6 +13,7 @@ import contextlib
 import functools
 import itertools
 import logging
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -20,6 +21,7 @@ import numpy as np
 from benchmarks import harness
 from splitserve.bench.history import Fault
 from splitserve.bench.target import load_local_target
+from splitserve.bench.workload import WORKLOADS, LogNormal
 from splitserve.client import AsyncClient
 from splitserve.cluster.handle import start_cluster
 
@@ -120,6 +122,7 @@ def main():
     parser.add_argument("--victims", nargs="+", type=int, help="default: every worker")
     parser.add_argument("--downtime", type=float, default=12, help="seconds, of kill and reboot")
     parser.add_argument("--duration", type=float, default=5, help="seconds, of the other faults")
+    parser.add_argument("--context", type=int, help="preloaded tokens; default: the workload's")
     parser.add_argument("--up", action="append", default=[], help="a flag for `cluster up`")
     with harness.parse_options(parser) as options, contextlib.ExitStack() as stack:
         flags = [f"--profile={options.profile}", f"--workers={options.workers}", *options.up]
@@ -127,7 +130,10 @@ def main():
         stack.enter_context(start_cluster(directory, *flags))
         target = load_local_target(directory)
         scenario = functools.partial(run_scenario, options, target)
-        history, trials = harness.record_scenario(options, target, scenario)
+        workload = WORKLOADS[options.workload]
+        if count := options.context:
+            workload = replace(workload, private_tokens=LogNormal(count, 0, count, count))
+        history, trials = harness.record_scenario(options, target, scenario, workload)
     harness.print_table(summarize_trials(history, trials))
     harness.check_histories([history])
 

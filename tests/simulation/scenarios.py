@@ -123,8 +123,15 @@ def draw_duration(world):
 
 
 def run_overlapping_faults(seed, replication, **options):
+    return inject_overlapping_faults(World(seed, replication, **options), seed)
+
+
+def run_single_faults(seed, replication, **options):
+    return inject_single_faults(World(seed, replication, copy_counts=(2, 2, 3), **options))
+
+
+def inject_overlapping_faults(world, seed):
     """Any faults at any time: no promise may break, and everything recovers afterwards."""
-    world = World(seed, replication, **options)
     rng = world.rng
     world.start_clients()
     # A subset per seed reaches deeper states than the same mixture every time.
@@ -145,9 +152,8 @@ def run_overlapping_faults(seed, replication, **options):
     return world
 
 
-def run_single_faults(seed, replication, **options):
+def inject_single_faults(world, extra_stall_s=0):
     """One worker fault at a time, with a replica: no refusal, and only short stalls."""
-    world = World(seed, replication, copy_counts=(2, 2, 3), **options)
     rng = world.rng
     world.start_clients()
     for _ in range(2):
@@ -158,7 +164,9 @@ def run_single_faults(seed, replication, **options):
         fault(world, rng.choice(world.workers), duration_s)
         world.engine.run_for(duration_s + 0.3)
         stall_s = max(client.max_gap_s for client in world.clients)
-        check_promise(stall_s < SINGLE_FAULT_STALL_S, f"P3: {fault.__name__} took {stall_s} s")
+        check_promise(
+            stall_s < SINGLE_FAULT_STALL_S + extra_stall_s, f"P3: {fault.__name__} took {stall_s} s"
+        )
     check_promise(not any(client.refusal_count for client in world.clients), "P3: a refusal")
     world.check_recovery()
     return world

@@ -64,6 +64,9 @@ class SimulatedWorker(Process):
     def create_layout(self):
         return create_layout(self.world.placement)
 
+    def apply_provisioning(self, effect):
+        self.assign_slot(effect.slot)
+
     def assign_slot(self, slot):
         handle = slot and f"{slot.group}.{slot.shard}"
         if handle != self._pool_handle:

@@ -95,7 +95,7 @@ class CursorTable:
                 pipeline.requeue_cursor(cursor)
                 is_due = self._clock.now - cursor.routed_at > REBALANCE_INTERVAL_S
                 if is_due and pipeline.route != self.router.preferred_routes[replica_index]:
-                    self._route_cursor(cursor)
+                    self._route_cursor(cursor, self.router.ignored_lag)
 
     def end_isolation(self, cursor: Cursor) -> None:
         self._isolation.release_sequence(cursor.sequence)
@@ -164,7 +164,7 @@ class CursorTable:
     def _is_active(self, pipeline: Pipeline) -> bool:
         return bool(pipeline.cursor_count or self._steps.get_route_steps(pipeline.route))
 
-    def _route_cursor(self, previous: Cursor) -> None:
+    def _route_cursor(self, previous: Cursor, ignored_lag: int = 0) -> None:
         """Replace a cursor with one on its cheapest route, unless it is already on that route."""
         sequence, replica_index = previous.sequence, previous.replica_index
         computed_counts = self._inventory.count_computed_tokens(sequence.blocks)
@@ -179,7 +179,9 @@ class CursorTable:
         else:
             computed_count = min(computed_counts[replica_id] for replica_id in route)
             # The last token runs even if its KV exists, because its logits are not stored.
-            start = min(computed_count, len(sequence.tokens) - 1)
+            start = len(sequence.tokens) - 1
+            if computed_count < start - ignored_lag:
+                start = computed_count
             if owner := self._find_prefill_owner(sequence, start):
                 cursor = previous.create_waiter(owner)
             else:

@@ -32,6 +32,8 @@ class Router(Protocol):
     """A snapshot of the routes that a group can use."""
 
     preferred_routes: list[Route | None]  # By lane, for a sequence whose KV is on every replica.
+    # After a token, a sequence moves as if replicas that are at most this far behind had its KV.
+    ignored_lag: int
 
     def describe_outage(self) -> str | None:
         """Return why no route exists, or None if one does or is being loaded."""
@@ -53,20 +55,32 @@ class Router(Protocol):
 
 
 class FixedRouter:
-    """Puts every sequence on a ring's one route."""
+    """Puts every sequence on a ring's one route.
 
-    def __init__(self, worker_ids: Sequence[int] | None, outage: str | None) -> None:
+    A sequence whose older route has only `serving_ids` leaves it after its next token. All move
+    within one round, so repeating the tokens that no report shows yet would stall them.
+    """
+
+    ignored_lag = FREE_LAG
+
+    def __init__(
+        self,
+        worker_ids: Sequence[int] | None,
+        outage: str | None,
+        serving_ids: frozenset[ReplicaId] = frozenset(),
+    ) -> None:
         route = tuple(
             ReplicaId(worker_id, shard) for shard, worker_id in enumerate(worker_ids or ())
         )
         self.preferred_routes = [route or None]
         self._outage = outage
+        self._serving_ids = serving_ids.union(route) if route else frozenset()
 
     def describe_outage(self) -> str | None:
         return self._outage
 
     def get_penalty(self, route: Route) -> float:
-        return 0 if route == self.preferred_routes[0] else math.inf
+        return 0 if self._serving_ids.issuperset(route) else math.inf
 
     def find_route(
         self,
@@ -82,6 +96,8 @@ class ShortestPathRouter:
 
     A sequence prefers the same replica index in every shard. The indices spread the load.
     """
+
+    ignored_lag = 0
 
     def __init__(
         self,

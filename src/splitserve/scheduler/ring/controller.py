@@ -15,6 +15,7 @@ from splitserve.placement.ring import (
     normalize_rates,
 )
 from splitserve.placement.routes import WorkerRoute, list_stages
+from splitserve.placement.topology import ReplicaId
 from splitserve.protocol.scheduler import Health, UpdateReplica
 from splitserve.protocol.worker import AssignLayers, Report
 from splitserve.scheduler.health.failure_detector import URGENT_POLL_INTERVAL_S, FailureDetector
@@ -76,8 +77,12 @@ class RingController:
         """Take the next step of any move. `router` is replaced if that changes the route."""
         self._move_shards(list_active_routes)
         outage = self._describe_outage()
-        if (state := (None if outage else self.mover.route, outage)) != self._router_state:
-            self._router_state, self.router = state, FixedRouter(*state)
+        route = None if outage else self.mover.route
+        live_ids = [i for i, level in self._levels.items() if level < Availability.STALLED]
+        if (route, outage, live_ids) != self._router_state:
+            self._router_state = route, outage, live_ids
+            loaded = (ReplicaId(i, shard) for i in live_ids for shard in self._views[i].loaded)
+            self.router = FixedRouter(route, outage, frozenset(loaded))
 
     def estimate_stall_s(self, worker_id: int) -> float:
         """Return the longest stall that a worker's disk would cause now, or 0 if unknown."""
