@@ -17,8 +17,6 @@ from rich.text import Text
 from splitserve.cli.gateway_client import DEFAULT_URL, DirectoryOption, open_client
 from splitserve.cli.options import ApiKeyOption, UrlOption
 from splitserve.errors import UserError
-from splitserve.placement.layout import format_ranges
-from splitserve.placement.ring import MAX_STALL_S
 
 if TYPE_CHECKING:
     from splitserve.client import Client
@@ -105,6 +103,8 @@ def _format_state(state: str) -> Text:
 
 
 def _build_summary(status: dict[str, Any], activity: dict[str, Any]) -> Table:
+    from splitserve.placement.ring import MAX_STALL_S  # Here, so that --help loads no NumPy.
+
     table = Table.grid(padding=(0, 2))
     table.add_row("State", _format_state(status["state"]))
     if status["reason"]:
@@ -154,6 +154,8 @@ def _build_worker_table(status: dict[str, Any]) -> Table:
 
 def _describe_layers(shards: list[dict[str, Any]]) -> dict[tuple[int, str], str]:
     """Return the layers of each worker, by group and name. A ring's backups are in brackets."""
+    from splitserve.placement.layout import format_ranges  # See `_build_summary`.
+
     entries = defaultdict(list)
     for shard in shards:
         for index, name in enumerate(shard["workers"]):

@@ -1,5 +1,6 @@
 """`splitserve worker`: a remote device that holds layers of a model."""
 
+import asyncio
 import contextlib
 import os
 import socket
@@ -118,7 +119,8 @@ def run_worker(
         failure_domain=failure_domain or socket.gethostname(),
         speed=speed,
     )
-    run_node(serve_worker(create_server, host, port))
+    stop_requested = asyncio.Event()
+    run_node(serve_worker(create_server, host, port, stop_requested), stop_requested.set)
 
 
 def _get_default_memory_limit() -> int:

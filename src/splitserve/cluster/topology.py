@@ -128,6 +128,7 @@ def _build_role_flags(topology: Topology, paths: ClusterPaths, node: Node) -> di
             }
         case "gateway":
             return {
+                "name": node.name,
                 "model": settings.model,
                 "alias": settings.alias,
                 "chat-template-file": settings.chat_template_file,

@@ -19,7 +19,9 @@ from splitserve.protocol.nodes import (
 )
 from splitserve.protocol.session import (
     Announcement,
+    ChannelMessage,
     LeaderReport,
+    ListSessions,
     RequestBatch,
     StaleTermReport,
     ToGateway,
@@ -35,7 +37,9 @@ class GatewayServer:
         build_announcement: Callable[[], Announcement],
         handle_leader_report: Callable[[int, LeaderReport], None],
         handle_stale_term: Callable[[int], None],
+        handle_listing: Callable[[int, ListSessions], None],
     ) -> None:
+        self._handle_listing = handle_listing
         self._dispatch_event = dispatch_event
         self._build_announcement = build_announcement
         self._handle_leader_report = handle_leader_report
@@ -93,15 +97,21 @@ class GatewayServer:
                 self._handle_stale_term(term)
             case RequestBatch(requests):
                 for request in requests:
-                    self._dispatch_event(GatewayMessage(gateway_id, request))
+                    self._dispatch_request(gateway_id, request)
             case request:
-                self._dispatch_event(GatewayMessage(gateway_id, request))
+                self._dispatch_request(gateway_id, request)
 
     def handle_close(self, connection: Connection) -> None:
         gateway_id = self._ids.pop(connection)
         del self._connections[gateway_id]
         self._registry.record_disconnection(gateway_id)
         self._dispatch_event(GatewayDisconnected(gateway_id))
+
+    def _dispatch_request(self, gateway_id: int, request: ChannelMessage | ListSessions) -> None:
+        if isinstance(request, ListSessions):  # It only reads the log, so the core has no part.
+            self._handle_listing(gateway_id, request)
+        else:
+            self._dispatch_event(GatewayMessage(gateway_id, request))
 
     def _build_node_report(self) -> NodeReport:
         return NodeReport([node for nodes in self._nodes.values() for node in nodes])

@@ -4,6 +4,7 @@ import asyncio
 import gc
 import logging
 import signal
+from functools import partial
 from typing import cast
 
 from splitserve.coordinator.config import CoordinatorConfig
@@ -19,7 +20,8 @@ from splitserve.errors import UserError, get_first_error
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.model.loader import Model
 from splitserve.protocol.ids import StaleTermError
-from splitserve.protocol.session import Announcement, ClusterStatus, FromGateway
+from splitserve.protocol.nodes import NodeStatus
+from splitserve.protocol.session import Announcement, ClusterStatus, FromGateway, ListSessions
 from splitserve.protocol.worker import FromWorker
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.pool import PooledEndpoint
@@ -28,7 +30,7 @@ from splitserve.tokenlog.connection import run_with_store
 from splitserve.tokenlog.election import win_election
 from splitserve.tokenlog.health import LogHealth
 from splitserve.tokenlog.orphans import OrphanCollector
-from splitserve.tokenlog.store import LeadershipLostError, LogStore
+from splitserve.tokenlog.store import LeadershipLostError, LogStore, MemberHealth
 
 logger = logging.getLogger(__name__)
 
@@ -52,6 +54,7 @@ class CoordinatorServer:
             self._build_announcement,
             self._leader_transfer.record_report,
             self._handle_stale_term,
+            self._handle_listing,
         )
         self._pool = ShadowPool(config.group_command)
         self._term: Term | None = None
@@ -89,6 +92,7 @@ class CoordinatorServer:
             tasks.create_task(self._check_log(log_store))
             tasks.create_task(collector.run())
             tasks.create_task(standby.run())
+            tasks.create_task(standby.survey.run(partial(self._gateways.set_nodes, "worker")))
             while True:
                 await self._serve_term(log_store, standby)
 
@@ -134,6 +138,10 @@ class CoordinatorServer:
     def _hand_over_term(self) -> None:
         if self._term:
             self._term.end_with_error(HandoverError())
+
+    def _handle_listing(self, gateway_id: int, query: ListSessions) -> None:
+        if self._term:
+            self._term.start_listing(gateway_id, query)
 
     def _handle_stale_term(self, newer_term: int) -> None:
         if self._term:
@@ -182,4 +190,9 @@ class CoordinatorServer:
     async def _check_log(self, log_store: LogStore) -> None:
         while True:
             self._log_health = LogHealth(await log_store.get_member_health())
+            self._gateways.set_nodes("log", list(map(_describe_member, self._log_health.members)))
             await asyncio.sleep(LOG_CHECK_INTERVAL_S)
+
+
+def _describe_member(member: MemberHealth) -> NodeStatus:
+    return NodeStatus(member.name, "log", member.address, member.state, member.detail)

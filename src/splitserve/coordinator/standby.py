@@ -8,6 +8,7 @@ from typing import NoReturn
 from splitserve.coordinator.election.worker_probe import WorkerProbe
 from splitserve.coordinator.schedulers.process_pool import ShadowPool
 from splitserve.coordinator.schedulers.shadow_client import ShadowClient, describe_followed_group
+from splitserve.coordinator.worker_survey import WorkerSurvey
 from splitserve.membership.cluster_state import decode_cluster_record
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.protocol.scheduler import CommandBatch, FollowGroup
@@ -35,6 +36,7 @@ class Standby:
         self.follower = LogFollower(log_store)
         self.endpoint = endpoint
         self.pool = pool
+        self.survey = WorkerSurvey(endpoint)
         self.get_shards = functools.lru_cache(maxsize=1)(model_store.build_shards)
         self._model_fingerprint = model_store.model.fingerprint
         self._probe = probe
@@ -73,6 +75,7 @@ class Standby:
         record = decode_cluster_record(cluster_state)
         self.endpoint.set_addresses(record.list_addresses())
         self._probe.set_workers([worker.address for worker in record.workers if worker.is_member])
+        self.survey.workers = [worker for worker in record.workers if worker.mode != "removed"]
         self._groups = {i: describe_followed_group(record, i) for i in record.list_groups()}
         if record.model_fingerprint == self._model_fingerprint:  # Otherwise a term reports it.
             self.get_shards(record.placement)

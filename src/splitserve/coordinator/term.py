@@ -18,7 +18,7 @@ from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.membership.provisioning.worker_client import ClientContext, WorkerClients
 from splitserve.protocol.ids import StaleTermError
 from splitserve.protocol.scheduler import GroupEvent, ShadowStatus, StartGroup
-from splitserve.protocol.session import SessionRequest
+from splitserve.protocol.session import ListSessions, Refused, SessionRequest
 from splitserve.protocol.worker import Hello
 from splitserve.sessions.effects import CheckTags, LoadSession, LoadTags, SendToGateway
 from splitserve.tokenlog.election import Election
@@ -139,6 +139,19 @@ class Term:
         except Exception as error:
             # The core may be inconsistent. The next term rebuilds it from the log and the workers.
             self.end_with_error(error)
+
+    def start_listing(self, gateway_id: int, query: ListSessions) -> None:
+        async def send_page() -> None:
+            try:
+                async with asyncio.timeout(self._config.settings.timeouts.request_hold_s):
+                    self._gateways.send_message(gateway_id, await self._log.list_sessions(query))
+            except TimeoutError:
+                reason = "the token log has no quorum, or is still being indexed after an election"
+                refusal = Refused(query.channel, "redundancy_exhausted", reason)
+                self._gateways.send_message(gateway_id, refusal)
+
+        if self.core is not None:
+            self._context.tasks.create_task(send_page())
 
     def resign_if_below(self, term: int) -> None:
         if self._leadership.epoch < term:

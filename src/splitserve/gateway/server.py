@@ -24,6 +24,7 @@ from splitserve.gateway.http.listener import Listener, get_connection_limit
 from splitserve.gateway.keys.audit import AuditLog, AuditMiddleware
 from splitserve.gateway.keys.key_file import KEY_PATTERN
 from splitserve.gateway.keys.key_store import KeyStore
+from splitserve.gateway.keys.session_routes import SessionAdminRoutes
 from splitserve.gateway.limits.request_scope import SharedLimits
 from splitserve.gateway.monitoring.cluster_routes import ClusterRoutes
 from splitserve.gateway.monitoring.dashboard_routes import DashboardRoutes
@@ -198,6 +199,7 @@ class Gateway:
         ResponseRoutes(self._pool, tokenizer, self._sessions).add_routes(app.router)
         TokenizerRoutes(self._pool, tokenizer).add_routes(app.router)
         ClusterRoutes(self._pool, tokenizer, self._metrics, self._sessions).add_routes(app.router)
+        SessionAdminRoutes(self._pool, self._keys).add_routes(app.router)
         DashboardRoutes(self._monitor).add_routes(app.router)
         # The middleware added last runs first.
         app.add_middleware(LifetimeMiddleware, limits)

@@ -40,7 +40,7 @@ def describe_shards(membership: Membership) -> list[protocol.ShardStatus]:
         for names, run in groupby(range(len(ranges)), key=names_by_shard.__getitem__):
             indices = list(run)
             layers = ranges[indices[0]][0], ranges[indices[-1]][1]
-            shards.append(protocol.ShardStatus(group, layers, names))
+            shards.append(protocol.ShardStatus(group, layers, names, indices[0]))
     return shards
 
 
@@ -67,6 +67,8 @@ def _describe_state(membership: Membership, worker: Worker) -> tuple[protocol.Wo
     replica = membership.find_replica(worker)
     if not worker.is_active and replica is None:
         return "drained", ""
+    if worker.state is WorkerState.CONNECTING:  # Its first failed attempt makes it down.
+        return "connecting", ""
     if not worker.is_connected:
         is_refused = worker.state is WorkerState.REFUSED
         return "refused" if is_refused else "down", worker.disconnection_reason

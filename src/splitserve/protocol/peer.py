@@ -4,6 +4,7 @@ import numpy as np
 
 from splitserve.protocol.inventory import ListBlocks
 from splitserve.protocol.message import Message
+from splitserve.protocol.nodes import DescribeNode
 from splitserve.protocol.worker import (
     AttachScheduler,
     BlockHeader,
@@ -70,6 +71,7 @@ PeerMessage = Step | StepResult | KvAppend | KvAck | KvRead | KvReadReply | Ping
 ToWorker = (
     Hello
     | CheckLiveness
+    | DescribeNode
     | ListBlocks
     | AttachScheduler
     | DeviceCommand

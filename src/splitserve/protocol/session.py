@@ -112,6 +112,16 @@ class DeleteSession(Message):
     keeps_cache: bool = False  # Delays the erasure of its KV, for the conversation's next turn.
 
 
+class ListSessions(Message):
+    """For an administrator. The reply is `Refused` or `SessionList`, in the order of opening."""
+
+    channel: int
+    tenant_prefixes: tuple[str, ...]
+    user: str | None  # None matches every session.
+    after_tag: int
+    limit: Annotated[int, msgspec.Meta(ge=1)]
+
+
 class Unsubscribe(Message):
     channel: int
 
@@ -136,7 +146,7 @@ class ChangeGroup(Message):
 class RequestBatch(Message):
     """The requests that a gateway repeats to a new coordinator, to be handled in order."""
 
-    requests: list["ChannelMessage"]
+    requests: "list[ChannelMessage | ListSessions]"
 
 
 class LeaderReport(Message):
@@ -198,6 +208,20 @@ class SessionUpdates(Message):
     updates: list[SessionUpdate]
 
 
+class SessionSummary(msgspec.Struct, array_like=True):
+    tag: int
+    session_id: str
+    tenant: str
+    user: str
+    metadata: bytes
+
+
+class SessionList(Message):
+    channel: int
+    sessions: list[SessionSummary]  # There may be none even if more follow.
+    next_tag: int | None  # The `after_tag` of the next page, or None after the last.
+
+
 class GroupSummary(msgspec.Struct):
     index: int
     state: GroupState
@@ -208,6 +232,7 @@ class ShardStatus(msgspec.Struct):
     group: int
     layers: tuple[int, int]  # The end is exclusive.
     workers: list[str]
+    index: int = 0  # Of its first shard. In a ring, each layer is a shard.
 
 
 class WorkerStatus(msgspec.Struct):
@@ -264,8 +289,21 @@ class Announcement(Message):
 SessionCommand = OpenSession | GetSession | FinishSession | DeleteSession
 ChannelMessage = SessionCommand | Unsubscribe | ChangeWorker | ChangeGroup
 FromGateway = (
-    ChannelMessage | GatewayReport | RemoveGateway | RequestBatch | LeaderReport | StaleTermReport
+    ChannelMessage
+    | ListSessions
+    | GatewayReport
+    | RemoveGateway
+    | RequestBatch
+    | LeaderReport
+    | StaleTermReport
 )
 ToGateway = (
-    NodeReport | EventHistory | Accepted | Refused | SessionSnapshot | SessionUpdates | Announcement
+    NodeReport
+    | EventHistory
+    | SessionList
+    | Accepted
+    | Refused
+    | SessionSnapshot
+    | SessionUpdates
+    | Announcement
 )

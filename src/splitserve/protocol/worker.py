@@ -14,6 +14,7 @@ import numpy as np
 
 from splitserve.protocol.ids import MAX_REPORTED_EPOCH
 from splitserve.protocol.message import Message
+from splitserve.protocol.nodes import NodeDescription
 from splitserve.tensor.device import KvLayout
 
 NO_BLOCK = -1
@@ -492,6 +493,7 @@ class Report(Message):
     overrun_count: int  # Steps whose kernels outlasted the emulated step time.
     defect: str | None = None  # Why the worker runs no steps and sends no KV until it restarts.
     disk_problem: str | None = None  # Why its disk lacks KV or weights. The worker still serves.
+    is_stopping: bool = False  # It got SIGTERM, and exits once no route uses it.
     disk: DiskStatus = DiskStatus()
     pending_stage_indices: list[int] = msgspec.field(default_factory=list)  # Of `pending_steps`.
     assignment_version: int = 0
@@ -513,4 +515,6 @@ DeviceCommand = (
 BlockCommand = CopyBlocks | DropBlocks | FetchBlocks
 ControlMessage = Configure | AssignLayers | Step | ChainedStep | BlockCommand | Scrub | Poll
 WorkerEvent = StepResult | StepRejected | Report
-FromWorker = WorkerEvent | WorkerInfo | TermRefused | Done | Data | LoadProgress | ReadBlob
+FromWorker = (
+    WorkerEvent | WorkerInfo | NodeDescription | TermRefused | Done | Data | LoadProgress | ReadBlob
+)

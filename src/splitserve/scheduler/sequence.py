@@ -49,7 +49,7 @@ class Sequence:
     def __init__(self, tag: int, request: SessionRequest, generated: Iterable[int] = ()) -> None:
         self.tag = tag
         self.request = request
-        self.tenant = request.tenant
+        self.cache_scope = request.cache_scope
         self.tokens = array("i", request.prompt)
         self.sampling = request.sampling.encode(self.tokens)
         # If set, a row's sampling input depends on all of the generated tokens before it.

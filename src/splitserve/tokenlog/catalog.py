@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Callable
 
 import msgspec
+import xxhash
 
 from splitserve.protocol.session import SessionRequest
 from splitserve.tokenlog.chunks import TOKEN_SIZE
@@ -14,6 +15,10 @@ from splitserve.tokenlog.space import SpaceLedger
 
 EXPIRY_RECHECK_INTERVAL_S = 2.0
 MAX_EXPIRY_CHECK_COUNT = 256  # Per call, to bound the time on the event loop.
+
+
+def hash_user(user: str) -> int:
+    return xxhash.xxh32_intdigest(user.encode()) if user else 0
 
 
 def build_index(
@@ -30,6 +35,7 @@ def build_index(
         prompt_length=len(request.prompt) // TOKEN_SIZE,
         logprob_size=request.sampling.logprob_bytes,
         remaining_token_count=request.max_tokens,
+        user_hash=hash_user(request.user),
     )
 
 

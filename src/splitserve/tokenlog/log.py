@@ -14,13 +14,14 @@ from typing import NoReturn, Protocol, TypeVar
 import msgspec
 
 from splitserve.errors import get_first_error
-from splitserve.protocol.session import SessionRequest
+from splitserve.protocol.session import ListSessions, SessionList, SessionRequest
 from splitserve.timeouts import DEFAULT_TIMEOUTS, Timeouts
 from splitserve.tokenlog.catalog import Catalog, build_index
 from splitserve.tokenlog.election import Election
 from splitserve.tokenlog.entries import LogEntry, StoredSession
 from splitserve.tokenlog.follower import LogFollower
 from splitserve.tokenlog.keys import BUCKET_COUNT, parse_key_suffix
+from splitserve.tokenlog.listing import build_page, read_summaries, select_tags
 from splitserve.tokenlog.reader import SnapshotReader, skip_damaged_session, split_sequence
 from splitserve.tokenlog.records import BatchRecord, IndexRecord, decode_record
 from splitserve.tokenlog.space import StoreUsage
@@ -143,6 +144,14 @@ class TokenLog:
         """Return those of `tags` whose sessions were deleted or have expired."""
         await self._is_scanned.wait()
         return [tag for tag in tags if tag not in self._catalog.sessions]
+
+    async def list_sessions(self, query: ListSessions) -> SessionList:
+        await self._is_scanned.wait()
+        tags = await select_tags(self._catalog, query)
+        groups = await self._read_in_groups(
+            tags, lambda group: read_summaries(self._create_reader(), self._keys, query, group)
+        )
+        return build_page(query, tags, list(itertools.chain(*groups)))
 
     async def load_sessions(self, session_ids: Sequence[str]) -> dict[str, StoredSession]:
         """Return the committed state of each intact session. Requires `run` to be running."""

@@ -132,6 +132,7 @@ class IndexRecord(Record):
     logprob_size: int = 0  # Bytes per generated token.
     token_count: int = 0  # Generated tokens, as of the last checkpoint.
     remaining_token_count: int = 0  # The most that can follow those.
+    user_hash: int = 0
 
     def record_checkpoint(self, segment: Segment, log_time: float) -> None:
         self.write_time = log_time

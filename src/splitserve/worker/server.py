@@ -11,6 +11,7 @@ from functools import partial
 from splitserve.protocol.ids import StaleTermError
 from splitserve.protocol.inventory import ListBlocks
 from splitserve.protocol.message import Message
+from splitserve.protocol.nodes import DescribeNode, NodeDescription
 from splitserve.protocol.peer import PeerMessage, ToWorker
 from splitserve.protocol.worker import (
     AttachScheduler,
@@ -47,11 +48,13 @@ from splitserve.worker.storage import Storage, WorkerDirectory
 
 logger = logging.getLogger(__name__)
 
+STOP_IDLE_S = 0.5  # A stopping worker exits after this long without a step,
+STOP_TIMEOUT_S = 20.0  # or after this long if no other worker can take its layers.
 MAX_OPEN_REQUESTS = 1024  # Per connection.
 GIL_SWITCH_INTERVAL_S = 0.0005  # With Python's 5 ms, a busy command thread would delay polls.
 
 # Every command and control message needs a connection on which one of the first two was accepted.
-_COORDINATOR_REQUESTS = (Hello, AttachScheduler, ListBlocks)
+_COORDINATOR_REQUESTS = (Hello, AttachScheduler, ListBlocks, DescribeNode)
 
 
 class WorkerServer:
@@ -86,6 +89,8 @@ class WorkerServer:
         )
         self._scrubber = Scrubber(self._core, device, storage.buffers, self._handle_defect)
         self._executor = CommandExecutor(self._core, device, self._runner, storage, self._peers)
+        self._is_stopping = False
+        self._last_step_time = 0.0
         self._control: Connection | None = None
         self._cluster_id = ""  # Of `_control`.
         self._scheduler: Connection | None = None
@@ -115,10 +120,21 @@ class WorkerServer:
             for connection in self._requests:
                 connection.close()
 
+    async def drain_steps(self) -> None:
+        """Ask the scheduler to avoid this worker, and keep serving until it does."""
+        self._is_stopping = True
+        start_time = self._last_step_time = time.monotonic()
+        while self._scheduler:
+            deadline = min(self._last_step_time + STOP_IDLE_S, start_time + STOP_TIMEOUT_S)
+            if time.monotonic() > deadline:
+                return
+            await asyncio.sleep(TICK_INTERVAL_S)
+
     # Effects
 
     def send_to_coordinator(self, message: WorkerEvent) -> None:
         if isinstance(message, Report):  # The core does no I/O, so it knows nothing of the disk.
+            message.is_stopping = self._is_stopping
             message.disk_problem = self._storage.problem
             message.disk = self._directory.monitor.get_status()
         if connection := self._scheduler or self._control:
@@ -152,6 +168,8 @@ class WorkerServer:
             connection.send_error(envelope.request_id, reason)
         elif isinstance(message, CheckLiveness):
             connection.send_reply(envelope.request_id, Done())
+        elif isinstance(message, DescribeNode):
+            connection.send_reply(envelope.request_id, NodeDescription(self._storage.problem or ""))
         elif isinstance(message, ListBlocks):
             connection.send_reply(envelope.request_id, self._core.list_blocks(message))
         elif isinstance(message, AttachScheduler):
@@ -195,7 +213,8 @@ class WorkerServer:
             connection.send_error(envelope.request_id, reason)
 
     def _handle_run_result(self, result: RunResult) -> None:
-        self._core.handle_run_result(result, time.monotonic())
+        self._last_step_time = time.monotonic()
+        self._core.handle_run_result(result, self._last_step_time)
         asyncio.get_running_loop().call_later(KV_STREAM_DELAY_S, self._stream_kv)
 
     def _stream_kv(self) -> None:
@@ -308,12 +327,18 @@ class WorkerServer:
             task.cancel()
 
 
-async def serve_worker(create_server: Callable[[], WorkerServer], host: str, port: int) -> None:
-    """Run a worker as the only role of this process."""
+async def serve_worker(
+    create_server: Callable[[], WorkerServer], host: str, port: int, stop_requested: asyncio.Event
+) -> None:
+    """Run a worker as the only role of this process, until it is cancelled or drained."""
     server = create_server()
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
     gc.collect()
     gc.freeze()  # A collection that scans the kernel compiler's objects would delay polls.
     listener = await server.listen(host, port)
     logger.info("listening on %s", format_address(*listener.sockets[0].getsockname()[:2]))
-    await server.serve_forever(listener)
+    async with asyncio.TaskGroup() as tasks:
+        serving = tasks.create_task(server.serve_forever(listener))
+        await stop_requested.wait()
+        await server.drain_steps()
+        serving.cancel()

@@ -21,8 +21,10 @@ from splitserve.protocol.session import (
     ChannelMessage,
     ClusterStatus,
     LeaderReport,
+    ListSessions,
     Refused,
     RequestBatch,
+    SessionList,
     SessionSnapshot,
     SessionUpdate,
     SessionUpdates,
@@ -40,7 +42,8 @@ logger = logging.getLogger(__name__)
 
 MAX_BATCH_LENGTH = 256  # A coordinator handles a batch without yielding to its heartbeats.
 
-Reply = Accepted | Refused | SessionSnapshot | SessionUpdate
+Query = ChannelMessage | ListSessions
+Reply = Accepted | Refused | SessionList | SessionSnapshot | SessionUpdate
 
 
 class Exchange(ABC):
@@ -56,7 +59,7 @@ class Exchange(ABC):
         return estimate_snapshot_size(context_length) if self.tenant else 0
 
     @abstractmethod
-    def build_message(self, channel: int) -> ChannelMessage: ...
+    def build_message(self, channel: int) -> Query: ...
 
     @abstractmethod
     def handle_reply(self, reply: Reply) -> None: ...
@@ -269,7 +272,7 @@ class Command(Exchange):
     def __init__(
         self,
         pool: CoordinatorPool,
-        build_message: Callable[[int], ChannelMessage],
+        build_message: Callable[[int], Query],
         tenant: str = "",
     ) -> None:
         """Pass `tenant` if the request makes the coordinator load one of its sessions."""
@@ -289,7 +292,7 @@ class Command(Exchange):
             raise result
         return result
 
-    def build_message(self, channel: int) -> ChannelMessage:
+    def build_message(self, channel: int) -> Query:
         return self._build_message(channel)
 
     def handle_reply(self, reply: Reply) -> None:
@@ -305,7 +308,7 @@ class Command(Exchange):
             self._result.set_result(result)
 
 
-def _start_attempt(exchange: Exchange) -> ChannelMessage:
+def _start_attempt(exchange: Exchange) -> Query:
     exchange.attempt_count += 1
     return exchange.build_message(exchange.channel)
 
@@ -314,7 +317,7 @@ def _send_attempt(connection: Connection, exchange: Exchange) -> None:
     connection.send_message(_start_attempt(exchange))
 
 
-def _send_batches(connection: Connection, requests: list[ChannelMessage]) -> None:
+def _send_batches(connection: Connection, requests: list[Query]) -> None:
     for start in range(0, len(requests), MAX_BATCH_LENGTH):
         connection.send_message(RequestBatch(requests[start : start + MAX_BATCH_LENGTH]))
 

@@ -5,7 +5,7 @@ from typing import Any, Literal
 import msgspec
 
 from splitserve.model.tools.parser import ToolSettings
-from splitserve.protocol.session import SessionRequest
+from splitserve.protocol.session import SessionRequest, SessionSummary
 
 
 class MessageSpan(msgspec.Struct, frozen=True, array_like=True):
@@ -54,7 +54,7 @@ class SessionMetadata(msgspec.Struct, frozen=True):
         return self.response.store if self.response else self.store
 
 
-def get_metadata(request: SessionRequest) -> SessionMetadata:
+def get_metadata(request: SessionRequest | SessionSummary) -> SessionMetadata:
     return msgspec.msgpack.decode(request.metadata, type=SessionMetadata)
 
 

@@ -278,7 +278,7 @@ class BlockManager:
         is_new = not block.tokens  # An invalidated block must stay out of the index.
         block.tokens = sequence.tokens[depth * self._block_size : (depth + 1) * self._block_size]
         if is_new and block.tokens:  # An adopted block can be ahead of the log.
-            self.index.add_block(block, sequence.tenant)
+            self.index.add_block(block, sequence.cache_scope)
 
     def _acquire_blocks(self, chain: list[Block]) -> None:
         for block in chain:

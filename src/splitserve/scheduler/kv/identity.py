@@ -17,8 +17,8 @@ GENERATION_OFFSET_BITS = 39  # Half of a term's ids, which leaves as many for it
 
 
 def hash_inputs(model_fingerprint: str, sequence: Sequence) -> bytes:
-    """Return a digest of the tenant and of all that determines the tokens of `sequence`."""
-    inputs = model_fingerprint, sequence.tenant, sequence.request.prompt, sequence.sampling
+    """Return a digest of the cache scope and of all that determines the tokens of `sequence`."""
+    inputs = model_fingerprint, sequence.cache_scope, sequence.request.prompt, sequence.sampling
     grammar = sequence.request.sampling.grammar.encode()
     return blake3(msgspec.msgpack.encode(inputs) + grammar).digest()
 

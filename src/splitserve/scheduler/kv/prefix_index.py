@@ -23,8 +23,8 @@ class PrefixIndex:
         self._inventory = inventory
         self._blocks: dict[tuple[int | str, int], dict[Block, None]] = {}
 
-    def add_block(self, block: Block, tenant: str) -> None:
-        block.lookup_key = _get_key(tenant, block.parent, block.tokens)
+    def add_block(self, block: Block, cache_scope: str) -> None:
+        block.lookup_key = _get_key(cache_scope, block.parent, block.tokens)
         self._blocks.setdefault(block.lookup_key, {})[block] = None
 
     def remove_block(self, block: Block) -> None:
@@ -41,7 +41,7 @@ class PrefixIndex:
         shared: list[Block] = []
         for start in range(0, end, block_size):
             tokens = sequence.tokens[start : min(start + block_size, end)]
-            key = _get_key(sequence.tenant, shared[-1] if shared else None, tokens)
+            key = _get_key(sequence.cache_scope, shared[-1] if shared else None, tokens)
             candidates = self._blocks.get(key, {})
             equal_blocks = [block for block in candidates if block.tokens == tokens]
             if not equal_blocks or len(tokens) < block_size:
@@ -70,5 +70,5 @@ class PrefixIndex:
         return best_block, best_length
 
 
-def _get_key(tenant: str, parent: Block | None, tokens: array[int]) -> tuple[int | str, int]:
-    return parent.header.generation if parent else tenant, tokens[0]
+def _get_key(cache_scope: str, parent: Block | None, tokens: array[int]) -> tuple[int | str, int]:
+    return parent.header.generation if parent else cache_scope, tokens[0]

@@ -13,8 +13,11 @@ from splitserve.sessions.session import Session
 
 
 def hash_prefixes(session: Session, block_size: int) -> list[int]:
-    """Return a hash of the tenant and the tokens up to the end of each full block."""
-    tokens, digest = memoryview(session.tokens), xxh3_64_intdigest(session.tenant.encode())
+    """Return a hash of the cache scope and the tokens up to the end of each full block."""
+    tokens, digest = (
+        memoryview(session.tokens),
+        xxh3_64_intdigest(session.request.cache_scope.encode()),
+    )
     return [
         digest := xxh3_64_intdigest(tokens[end - block_size : end], digest)
         for end in range(block_size, len(tokens), block_size)
