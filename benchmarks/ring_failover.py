@@ -23,10 +23,14 @@ from splitserve.bench.history import Fault
 from splitserve.bench.target import load_local_target
 from splitserve.bench.workload import WORKLOADS, LogNormal
 from splitserve.client import AsyncClient
+from splitserve.cluster.directory import write_json
 from splitserve.cluster.handle import start_cluster
+from splitserve.cluster.paths import ClusterPaths
+from splitserve.cluster.profiles import NVME_RATES, PROFILES
 
 ACTIONS = ("kill", "pause", "isolate", "corrupt", "reboot")
 INTERVAL_S = 4.0
+DISK_MEASUREMENT_S = 10.0  # Until the workers report the new rate.
 POLL_INTERVAL_S = 0.1
 TIMEOUT_S = 300
 
@@ -49,6 +53,15 @@ def is_restored(status):
     """A ring whose disks are too slow for the promised stall stays degraded."""
     reasons = (status["reason"] or "").split("; ")
     return status["state"] == "healthy" or all("too slow for a failover" in r for r in reasons)
+
+
+async def set_disk_speed(target, gigabytes_per_second):
+    rates = PROFILES["roverlake"].disk_rates.divide_by(
+        NVME_RATES.read_rate / gigabytes_per_second / 1e9
+    )
+    for name in target.nodes_by_role["worker"]:
+        write_json(ClusterPaths(target.directory).get_disk_rates_file(name), rates, durable=False)
+    await asyncio.sleep(DISK_MEASUREMENT_S)
 
 
 async def run_trial(options, target, run, client, action, name):
@@ -85,6 +98,8 @@ async def run_scenario(options, target, run):
     trials = []
     async with AsyncClient(target.urls) as client, run.apply_load(should_drain=False):
         for action, name in itertools.product(options.actions, victims):
+            if options.disk_speed:
+                await set_disk_speed(target, options.disk_speed)
             await asyncio.sleep(INTERVAL_S)
             await wait_for_status(client, is_restored)
             trials.append(await run_trial(options, target, run, client, action, name))
@@ -123,6 +138,7 @@ def main():
     parser.add_argument("--downtime", type=float, default=12, help="seconds, of kill and reboot")
     parser.add_argument("--duration", type=float, default=5, help="seconds, of the other faults")
     parser.add_argument("--context", type=int, help="preloaded tokens; default: the workload's")
+    parser.add_argument("--disk-speed", type=float, help="GB/s read at full scale; default: 2")
     parser.add_argument("--up", action="append", default=[], help="a flag for `cluster up`")
     with harness.parse_options(parser) as options, contextlib.ExitStack() as stack:
         flags = [f"--profile={options.profile}", f"--workers={options.workers}", *options.up]

@@ -65,8 +65,8 @@ def test_six_workers_form_a_ring_and_a_seventh_shortens_the_stall():
     output = run_plan(*ROVERLAKE, "--workers=6", "--sessions=200", "--disk-speed=80MB/s")
     assert "168 fit" in output
     assert "about 3.4 s after a worker fails" in output  # Six layers of 42 MB, and the rerouting.
-    assert "7 workers per group would hold 200 sessions, and stall for about 1.4 s" in output
-    assert "130.1 GB per day" in output  # 3,360 tokens/s of 16 B in each of 28 layers.
+    assert "7 workers per group would hold 200 sessions, and stall for about 1.9 s" in output
+    assert "125.4 GB per day" in output  # 3,360 tokens/s of 16 B in each of 27 layers.
 
 
 def test_stall_beyond_the_promise_is_named():

@@ -13,7 +13,15 @@ def create_workers(domains):
 
 @pytest.mark.parametrize(
     ("worker_count", "backup_layout", "read_count"),
-    [(6, "mixed", 6), (7, "neighbours", 5), (7, "mixed", 2), (8, "mixed", 1), (8, "scatter", 1)],
+    [
+        (6, "mixed", 6),
+        (7, "neighbours", 5),
+        (7, "mixed", 3),
+        (7, "wide", 2),
+        (8, "mixed", 2),
+        (8, "wide", 1),
+        (8, "scatter", 1),
+    ],
 )
 def test_layers_read_per_disk_after_a_failure(worker_count, backup_layout, read_count):
     _, _, layout = place_roverlake(worker_count, BackupLayout(backup_layout))

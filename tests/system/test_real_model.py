@@ -6,6 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import openai
+import pytest
 
 from tests.model.checkpoints import REAL_MODEL
 from tests.system.harness import run_command, wait_until
@@ -38,14 +39,24 @@ def read_chat(client, request, token_ids):
     return text, max(end - start for start, end in itertools.pairwise(arrival_times))
 
 
-def test_openai_client_gets_reference_tokens_while_workers_are_killed(create_cluster):
+@pytest.mark.parametrize(
+    ("shape", "victims"),
+    [
+        # Copy 0 of shard 2 and copy 1 of shard 4, so that both pipelines lose a worker.
+        ("--shards=6", ["worker-2", "worker-10"]),
+        ("--workers=6", ["worker-0"]),  # Its neighbour then embeds tokens and samples them.
+    ],
+)
+def test_openai_client_gets_reference_tokens_while_workers_are_killed(
+    create_cluster, shape, victims
+):
     lines = "".join(json.dumps(request | EXTENSIONS) + "\n" for request in REQUESTS)
     reference = run_command("reference", "--model", REAL_MODEL, "--threads=2", input_text=lines)
     assert reference.returncode == 0, reference.stderr
     expected = [json.loads(line) for line in reference.stdout.splitlines()]
 
     cluster = create_cluster(
-        f"--model={REAL_MODEL}", "--shards=6", "--replicas=1", "--worker-memory=256MiB"
+        f"--model={REAL_MODEL}", shape, "--replicas=1", "--worker-memory=256MiB"
     )
     outputs = [[] for _ in REQUESTS]
     with (
@@ -55,9 +66,8 @@ def test_openai_client_gets_reference_tokens_while_workers_are_killed(create_clu
         results = pool.map(read_chat, itertools.repeat(client), REQUESTS, outputs)
         wait_until(lambda: all(outputs), "every chat has a token")
         reroute_count = cluster.get_counter("reroutes")
-        # Copy 0 of shard 2 and copy 1 of shard 4, so that both pipelines lose a worker.
-        cluster.inject_fault("kill", "worker-2")
-        cluster.inject_fault("kill", "worker-10")
+        for victim in victims:
+            cluster.inject_fault("kill", victim)
         assert min(map(len, outputs)) < MAX_TOKENS, "the chats ended before the fault"
         texts, stalls_s = zip(*results, strict=True)
         completion = client.chat.completions.create(

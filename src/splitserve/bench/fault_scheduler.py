@@ -58,6 +58,7 @@ class RedundancySet:
     shard_index: int = 0  # Into `Status.shards`.
     nodes: list[str] = field(default_factory=list, compare=False)
     group: int = 0
+    is_ring: bool = False  # It has a whole group's workers, of which any one may fail.
 
     @property
     def is_redundant(self) -> bool:
@@ -110,7 +111,7 @@ class FaultScheduler:
         await asyncio.sleep(self._settings.mean_interval_s * self._schedule_rng.uniform(0.5, 1.5))
         status = await self._monitor.wait_until_healthy()
         actions = self._settings.actions
-        workers = [name for shard in status.shards for name in shard.workers]
+        workers = list(dict.fromkeys(name for shard in status.shards for name in shard.workers))
         round_index, action_index = divmod(index, len(actions))
         # The offsets spread each round over the shards.
         worker = workers[(round_index + action_index * len(workers) // len(actions)) % len(workers)]
@@ -187,10 +188,7 @@ class FaultScheduler:
             "log": [status.log_leader] if status.log_leader else [],
             "gateway": self._target.urls,
         }
-        return [
-            RedundancySet("worker", index, shard.workers, shard.group)
-            for index, shard in enumerate(status.shards)
-        ] + [
+        return _list_worker_sets(status) + [
             RedundancySet(role, nodes=nodes_by_role[role])
             for role in ("coordinator", "log", "gateway")
         ]
@@ -208,7 +206,7 @@ class FaultScheduler:
             return len(statuses) == len(self._target.urls)
         if status.state != "degraded" or self._settings.is_cyclic:
             return status.state == "healthy"
-        if node_set.role != "worker":
+        if node_set.role != "worker" or node_set.is_ring:
             return node_set.role not in status.degraded_roles
         current_workers = {
             worker.name
@@ -263,13 +261,30 @@ class FaultScheduler:
         return None
 
 
+def _is_ring(status: Status) -> bool:
+    names = [name for shard in status.shards for name in shard.workers]
+    return len(set(names)) < len(names)
+
+
+def _list_worker_sets(status: Status) -> list[RedundancySet]:
+    if not _is_ring(status):
+        shards = enumerate(status.shards)
+        return [RedundancySet("worker", index, item.workers, item.group) for index, item in shards]
+    rings = []
+    for group, ranges in itertools.groupby(status.shards, key=lambda shard: shard.group):
+        names = sorted({name for shard in ranges for name in shard.workers})
+        rings.append(RedundancySet("worker", nodes=names, group=group, is_ring=True))
+    return rings
+
+
 def create_worker_fault(status: Status, action: str, worker: str, start_s: float) -> Fault:
     """A cut link is the one that carries the worker's outputs in a healthy cluster."""
     shard = next(shard for shard in status.shards if worker in shard.workers)
     peer = None
     if action == "cut-link":
-        copy = shard.workers.index(worker)
+        copy = 0 if _is_ring(status) else shard.workers.index(worker)
         route = [other.workers[copy] for other in status.shards if other.group == shard.group]
+        route = list(dict.fromkeys(route))
         peer = [*route, status.coordinator][route.index(worker) + 1]
     return Fault(action, "worker", [worker], peer, len(shard.workers) == 1, start_s)
 

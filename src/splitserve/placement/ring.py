@@ -5,6 +5,7 @@ neighbours extend their ranges, and the other boundaries shift as far as memory 
 See journal/backup-placement.md.
 """
 
+import bisect
 import statistics
 from collections.abc import Mapping, Sequence, Set
 from itertools import accumulate, islice, zip_longest
@@ -82,6 +83,7 @@ class _RingBuilder:
         self._all_shards = frozenset(range(len(self._shard_bytes)))
         self._served: list[list[int]] = [[] for _ in workers]
         self._backups: list[list[int]] = [[] for _ in workers]
+        self._helper_counts = [0] * len(workers)  # Of backups that are not a neighbour's.
 
     def build_assignments(self, previous: Mapping[int, Assignment]) -> list[Assignment] | None:
         home_route = self._plan_home_route(previous)
@@ -133,10 +135,13 @@ class _RingBuilder:
                 host = self._create_host(index, self._all_shards)
                 hosts[index] = host._replace(memory_bytes=host.memory_bytes - reserved_bytes)
             planner = RoutePlanner(self._shard_bytes, hosts)
-            route = planner.plan_balanced_route(start=0)
+            route: WorkerRoute | None = _divide_evenly(len(self._shard_bytes), self._speeds)
+            if not (route and len(set(route)) == len(hosts) and planner.can_run(route)):
+                route = planner.plan_balanced_route(start=0)
             if route and len(set(route)) == len(hosts):
                 rotation = _find_rotation(route, previous)
-                return (planner.plan_balanced_route(rotation) if rotation else None) or route
+                rotated = route[-rotation:] + route[:-rotation]
+                return rotated if planner.can_run(rotated) else route
         return None
 
     def _assign_ranges(self, route: WorkerRoute) -> None:
@@ -166,17 +171,24 @@ class _RingBuilder:
         lost, survivors = self._served[failed], self._list_survivors(failed)
         neighbours = [survivors[-1], survivors[0]]
         rooms = {index: self._count_free_layers(index) for index in survivors}
-        is_mixed = self._backup_layout is BackupLayout.MIXED
-        if is_mixed and sum(rooms.values()) <= len(lost):
+        consolidates = self._backup_layout is not BackupLayout.SCATTER
+        if consolidates and sum(rooms.values()) <= len(lost):
             return  # No layer could move afterwards without a stall.
         domains = list_domains(self._workers)
         helpers = [index for index in survivors[1:-1] if domains[index] != domains[failed]]
+        helpers.sort(key=self._helper_counts.__getitem__)
+        if self._backup_layout is BackupLayout.MIXED:
+            # The neighbours make room by shifting layers to the next workers, whose disks are busy.
+            is_busy = (survivors[1:2] + survivors[-2:-1]).__contains__
+            helpers = sorted(helpers, key=lambda index: (is_busy(index), -rooms[index]))[:1]
+            rooms |= {i: len(set(lost).intersection(self._backups[i])) for i in neighbours}
         counts = self._divide_shards(lost, neighbours, helpers, rooms)
         middle = iter(lost[counts[neighbours[0]] :])
         for index in helpers:
-            for shard in islice(middle, counts[index]):
+            for shard in islice(middle, counts.get(index, 0)):
+                self._helper_counts[index] += 1
                 self._add_backup(index, shard)
-                if not is_mixed:
+                if not consolidates:
                     self._remove_backups(shard, neighbours)
 
     def _divide_shards(
@@ -186,7 +198,7 @@ class _RingBuilder:
         loaded = {i: len(self._create_host(i).loaded_shards & set(lost)) for i in neighbours}
         for read_count in range(len(lost) + 1):
             counts, remaining_count = {}, len(lost)
-            for index in neighbours + sorted(helpers, key=lambda i: len(self._backups[i])):
+            for index in neighbours + helpers:
                 counts[index] = min(
                     loaded.get(index, 0) + read_count, rooms[index], remaining_count
                 )
@@ -222,6 +234,12 @@ class _RingBuilder:
             promoted=tuple(max(reads, key=count_bytes)),
             speed=self._speeds[index],
         )
+
+
+def _divide_evenly(shard_count: int, speeds: Sequence[float]) -> WorkerRoute:
+    """Divide the shards by speed. Longer ranges leave less room for backups, so they lie apart."""
+    ends = list(accumulate(speeds))
+    return tuple(bisect.bisect(ends, i * ends[-1] / shard_count) for i in range(shard_count))
 
 
 def _find_rotation(route: WorkerRoute, previous: Mapping[int, Assignment]) -> int:

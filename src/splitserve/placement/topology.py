@@ -12,14 +12,17 @@ DEFAULT_SHARD_COUNT = 6
 class BackupLayout(StrEnum):
     """Where a ring keeps the backups of a worker's layers. See journal/backup-placement.md."""
 
-    # All survivors load a part, and the layers then move to the neighbours. Where the survivors'
-    # memory leaves no room for those moves, this is `neighbours`.
+    # The two neighbours and a third worker load a part each, and the layers then move to the
+    # neighbours. Where the survivors' memory leaves no room for those moves, this is `neighbours`.
     MIXED = "mixed"
-    # The two neighbours load one half each. The stall is longer, so it is off, but it sends and
-    # writes up to a third less KV. Choose it if links or disk endurance are scarce.
+    # As `mixed`, on all survivors. It has the shortest stall, and is off because its KV traffic
+    # lowers the token rate on 1 Gbit/s. Choose it for faster links or a lighter load.
+    WIDE = "wide"
+    # The two neighbours load one half each. It has the least KV traffic, and is off because it has
+    # the longest stall. Choose it if links or disk endurance are scarce.
     NEIGHBOURS = "neighbours"
-    # As `mixed` without the moves, and so without their KV traffic. It is off because the route
-    # keeps its extra hops until the worker returns. Choose it for slow disks and fast links.
+    # As `wide` without the moves, so it also works where memory is full. It is off because the
+    # route keeps its extra hops until the worker returns. Choose it for slow disks and fast links.
     SCATTER = "scatter"
 
 

@@ -110,8 +110,7 @@ class ShardMover:
 
     def plan_loads(self, active_routes: Iterable[WorkerRoute]) -> dict[int, LoadOrder]:
         """Return what each responsive worker should load. `active_routes` still have steps."""
-        is_retained = self.route or self._clock.now - self._routed_at < ROUTE_RETENTION_S
-        routes = {tuple(self._owners), *(active_routes if is_retained else ())}
+        routes = {tuple(self._owners), *filter(self._is_retained, active_routes)}
         orders = {
             worker_id: self._order_shards(worker_id, routes)
             for worker_id, view in self._views.items()
@@ -217,6 +216,15 @@ class ShardMover:
         self._target, self._is_target_final = detour or route, detour is None
 
     # The steps towards it
+
+    def _is_retained(self, route: WorkerRoute) -> bool:
+        """Return whether the shards of an older route stay in memory until its steps have ended."""
+        if self.route is None:
+            return self._clock.now - self._routed_at < ROUTE_RETENTION_S
+        live_ids = {
+            i for i, view in self._views.items() if view.availability < Availability.STALLED
+        }
+        return live_ids.issuperset(route)  # A frozen worker never ends its steps.
 
     def _can_serve(self, worker_id: int, shard: int, limit: Availability) -> bool:
         view = self._views.get(worker_id)
