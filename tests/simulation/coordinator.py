@@ -19,7 +19,7 @@ from splitserve.membership.events import (
 )
 from splitserve.protocol.ids import StaleTermError
 from splitserve.protocol.worker import Hello
-from splitserve.sessions.effects import LoadSession, LoadTags, SendToGateway
+from splitserve.sessions.effects import CheckTags, LoadSession, LoadTags, SendToGateway
 from splitserve.tokenlog.election import win_election
 from splitserve.tokenlog.entries import EpochAdvanced
 from splitserve.tokenlog.log import TokenLog
@@ -29,6 +29,7 @@ from tests.simulation.engine import Process, check_promise
 from tests.simulation.event_loop import ProcessEventLoop
 from tests.simulation.group import SimulatedGroup
 from tests.simulation.model import VOCAB_SIZE
+from tests.simulation.standby import create_standby
 
 RETENTION_S = 3600
 
@@ -59,8 +60,12 @@ class SimulatedCoordinator(Process):
         self.should_take_over = False  # If set, it does not wait for the leader timeout.
         self._connections = {}
         self._requested_session_ids = []
+        self._has_loaded_interrupted = asyncio.Event()
         self._loop = ProcessEventLoop(self)
         self._loop.start_task(self._serve_term())
+        self.standby = create_standby(self)
+        if world.has_shadows:
+            self._loop.start_task(self.standby.run())
 
     async def _serve_term(self):
         world, timeouts = self.world, self.world.settings.timeouts
@@ -68,7 +73,13 @@ class SimulatedCoordinator(Process):
             world.store, self.name, lambda: self.should_take_over, min_epoch=world.min_epoch
         )
         self._log = TokenLog(
-            world.store, election, self, RETENTION_S, timeouts=timeouts, get_time=self._loop.time
+            world.store,
+            election,
+            self,
+            RETENTION_S,
+            self.standby.follower,
+            timeouts=timeouts,
+            get_time=self._loop.time,
         )
         self._start_core(election.leadership)
         world.set_leader(self)
@@ -93,9 +104,19 @@ class SimulatedCoordinator(Process):
             self.world.settings,
             self.reserve_log_space,
             self.engine.now,
+            self.standby.pool.shadows,
         )
+        self.dispatch_event(events.Tick())
+        self._loop.start_task(self._load_interrupted_sessions())
         self.call_repeatedly(TICK_INTERVAL_S, lambda: self.dispatch_event(events.Tick()))
         self.call_repeatedly(0.1, self._open_connections)
+
+    async def _load_interrupted_sessions(self):
+        interrupted = await self._log.take_interrupted_sessions()
+        sessions = {session.request.session_id: session for session in interrupted}
+        self._requested_session_ids = [i for i in self._requested_session_ids if i not in sessions]
+        self.dispatch_event(events.SessionsLoaded(list(sessions), sessions))
+        self._has_loaded_interrupted.set()
 
     def dispatch_event(self, event):
         try:
@@ -105,11 +126,20 @@ class SimulatedCoordinator(Process):
             self.kill()
 
     def kill(self):
-        for process in (self, *self.groups.values()):
+        for process in (self, *self.groups.values(), *self.standby.pool.list_processes()):
             process.is_alive = False
 
+    def kill_scheduler(self, index):
+        def report_exit():
+            if self.groups.get(index) is group:
+                self.dispatch_event(events.GroupExited(index))
+
+        group = self.groups[index]
+        group.is_alive = False
+        self.world.network.send_reliably(group, self, report_exit)
+
     def pause_with_groups(self, duration_s):
-        for process in (self, *self.groups.values()):
+        for process in (self, *self.groups.values(), *self.standby.pool.list_processes()):
             process.pause_for(duration_s)
 
     def is_fenced(self, worker_id, epoch):
@@ -148,7 +178,9 @@ class SimulatedCoordinator(Process):
                 previous.reset()
             self._connections[worker_id] = DeviceConnection(self, worker)
             self.world.device_connections[worker] = self._connections[worker_id]
-            self.dispatch_event(WorkerConnected(worker_id, worker.incarnation, 1))
+            self.dispatch_event(
+                WorkerConnected(worker_id, worker.incarnation, worker.device.memory_limit)
+            )
 
     # `LogListener`
 
@@ -177,6 +209,8 @@ class SimulatedCoordinator(Process):
                 self.stop_group(index)
             case LoadSession(session_id):
                 self.load_session(session_id)
+            case CheckTags(tags):
+                self._loop.start_task(self._check_tags(tags))
             case LoadTags(tags):
                 self.load_tags(tags)
             case effects.SetEpoch():
@@ -185,8 +219,8 @@ class SimulatedCoordinator(Process):
                 self.connect_worker(worker_id, address)
             case effects.ReleaseWorker(worker_id, erase):
                 self.release_worker(worker_id, erase)
-            case effects.ProvisionWorker(worker_id, slot, sources):
-                self.provision_worker(worker_id, slot, sources)
+            case effects.ProvisionWorker():
+                self.provision_worker(effect)
             case effects.FreeWorkerMemory(worker_id):
                 self.free_worker_memory(worker_id)
             case _:
@@ -201,7 +235,8 @@ class SimulatedCoordinator(Process):
         if connection := self._connections.pop(worker_id):
             connection.reset()
 
-    def provision_worker(self, worker_id, slot, sources):
+    def provision_worker(self, effect):
+        worker_id, slot = effect.worker_id, effect.slot
         connection, send = self._connections[worker_id], self.world.network.send_reliably
         worker = connection.worker
         procedure = connection.procedure = object()
@@ -211,7 +246,8 @@ class SimulatedCoordinator(Process):
                 handle = worker.core.membership.kv_pool = (
                     f"{slot.group}.{slot.shard}" if slot else ""
                 )
-                worker.assign_slot(slot)
+                previous_replica = worker.core.replica
+                worker.apply_provisioning(effect)
                 if slot:
                     send(
                         worker,
@@ -220,7 +256,8 @@ class SimulatedCoordinator(Process):
                         KvPoolReady(worker_id, handle),
                     )
                     arguments = worker, self, report_progress, WeightsReady(worker_id)
-                    worker.call_later(self.world.rng.uniform(0, 0.2), send, *arguments)
+                    max_load_s = 0 if worker.core.replica is previous_replica else 0.2
+                    worker.call_later(self.world.rng.uniform(0, max_load_s), send, *arguments)
 
         def report_progress(event):
             if self._connections.get(worker_id) is connection and connection.procedure is procedure:
@@ -229,10 +266,11 @@ class SimulatedCoordinator(Process):
         send(self, worker, assign_slot)
 
     def free_worker_memory(self, worker_id):
-        self.provision_worker(worker_id, slot=None, sources=None)
+        self.provision_worker(effects.ProvisionWorker(worker_id, slot=None, sources=[]))
 
     def start_group(self, start):
-        self.groups[start.index] = SimulatedGroup(self, start)
+        recovery = self.standby.pool.take_recovery(start)
+        self.groups[start.index] = SimulatedGroup(self, start, recovery)
 
     def stop_group(self, index):
         self.groups.pop(index).is_alive = False
@@ -257,6 +295,7 @@ class SimulatedCoordinator(Process):
 
     def load_session(self, session_id):
         async def load_sessions():
+            await self._has_loaded_interrupted.wait()
             session_ids, self._requested_session_ids = self._requested_session_ids, []
             sessions = await self._log.load_sessions(session_ids)
             self.dispatch_event(events.SessionsLoaded(session_ids, sessions))
@@ -267,6 +306,9 @@ class SimulatedCoordinator(Process):
 
     def reserve_log_space(self, request):
         return None  # The simulated store has no quota.
+
+    async def _check_tags(self, tags):
+        self.handle_expiry(await self._log.find_absent_tags(tags))
 
     def load_tags(self, tags):
         async def load_sessions():

@@ -36,10 +36,10 @@ class SchedulerConnection:
 class SimulatedGroup(Process):
     """It has its parent's name, because both use the same network links."""
 
-    def __init__(self, parent, start):
+    def __init__(self, parent, start, recovery):
         super().__init__(parent.engine, parent.name)
         self.index = start.index
-        self.core = SchedulerCore(start, self.draw_generation_offset(), self.engine.now)
+        self.core = SchedulerCore(start, self.draw_generation_offset(), self.engine.now, recovery)
         self._parent = parent
         self._world = parent.world
         self._attachments = {}

@@ -21,6 +21,9 @@ DEFAULT_SHARD_COUNT = 6
 
 
 class World:
+    layouts = ()  # Of its rings.
+    has_shadows = True
+
     def __init__(
         self,
         seed,
@@ -29,13 +32,16 @@ class World:
         group_counts=(1, 1, 2, 3),
         scale=1,
         has_defaults=False,
+        has_shadows=False,
     ):
         """`scale` multiplies the numbers of clients, of KV blocks and of steps in flight.
 
         With `has_defaults`, it has six shards and the default settings. Otherwise it has fewer
-        shards and evicts sooner, which reaches more states in the same CPU time.
+        shards and evicts sooner, which reaches more states in the same CPU time. Without
+        `has_shadows`, every scheduler starts cold.
         """
         self._scale = scale
+        self.has_shadows = has_shadows
         rng = self.rng = random.Random(seed)
         self.engine = Engine()
         self.network = Network(self.engine, rng)
@@ -67,7 +73,9 @@ class World:
 
     def start_coordinators(self):
         addresses = {worker.name: f"{worker.name}:1" for worker in self.workers}
-        state = encode_cluster_record(create_cluster_record("model", self.placement, addresses))
+        state = encode_cluster_record(
+            create_cluster_record("model", self.placement, addresses, self.layouts)
+        )
         self.store = SimulatedStore(self.engine, self.rng, state, self.settings.timeouts.leader_s)
         self.device_connections = {}  # By worker. A worker's own `connection` is its group's.
         self.clients = []

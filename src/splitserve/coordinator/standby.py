@@ -38,7 +38,8 @@ class Standby:
         self.pool = pool
         self.survey = WorkerSurvey(endpoint)
         self.get_shards = functools.lru_cache(maxsize=1)(model_store.build_shards)
-        self._model_fingerprint = model_store.model.fingerprint
+        self._model_store = model_store
+        self._sent_weight_bytes = 0
         self._probe = probe
         self._cluster_state: bytes | None = None
         self._groups: dict[int, FollowGroup] = {}
@@ -59,8 +60,15 @@ class Standby:
                 self.pool.follow_groups(self._groups)
                 for index, shadow in list(self.pool.shadows.items()):
                     await self._send_labels(index, shadow)
+            self._discount_weight_transfers()
             is_idle = follower.is_log_idle and self.is_ready
             await asyncio.sleep(IDLE_FETCH_INTERVAL_S if is_idle else FETCH_INTERVAL_S)
+
+    def _discount_weight_transfers(self) -> None:
+        """Sending weights would delay any leader's probes, so it is no reason for a takeover."""
+        if self._model_store.sent_bytes != self._sent_weight_bytes:
+            self._sent_weight_bytes = self._model_store.sent_bytes
+            self._probe.clear_samples()
 
     async def _send_labels(self, index: int, shadow: ShadowClient) -> None:
         follower = self.follower
@@ -77,5 +85,5 @@ class Standby:
         self._probe.set_workers([worker.address for worker in record.workers if worker.is_member])
         self.survey.workers = [worker for worker in record.workers if worker.mode != "removed"]
         self._groups = {i: describe_followed_group(record, i) for i in record.list_groups()}
-        if record.model_fingerprint == self._model_fingerprint:  # Otherwise a term reports it.
+        if record.model_fingerprint == self._model_store.model.fingerprint:
             self.get_shards(record.placement)

@@ -41,18 +41,18 @@ class TakeoverEvidence:
         self._is_slower = _Condition()
         self._required_outage_s = self._timeouts.leader_report_s
         self._term_ended_at = -math.inf
-        self._term_latency_s: float | None = None  # The lowest during this coordinator's last term.
+        self._term_latency_s = math.inf  # The lowest during this coordinator's last term.
 
     def record_report(self, now: float, gateway_id: int, report: LeaderReport) -> None:
         self._reports[gateway_id] = now, report
 
     def record_term_start(self) -> None:
-        self._term_latency_s = None
+        self._term_latency_s = math.inf
 
     def record_term_latencies(self, latencies: Mapping[str, float]) -> None:
         if latencies:
             latency_s = statistics.median(latencies.values())
-            self._term_latency_s = min(self._term_latency_s or math.inf, latency_s)
+            self._term_latency_s = min(self._term_latency_s, latency_s)
 
     def record_term_end(self, now: float) -> None:
         self._term_ended_at = now
@@ -106,7 +106,8 @@ class TakeoverEvidence:
         latency of this coordinator's last term is therefore a lower bound, which prevents flapping.
         """
         is_term_recent = now < self._term_ended_at + TERM_LATENCY_RETENTION_S
-        min_latency_s = (self._term_latency_s or 0.0) if is_term_recent else 0.0
+        is_known = is_term_recent and self._term_latency_s < math.inf
+        min_latency_s = self._term_latency_s if is_known else 0.0
         faster_count = 0
         for address, leader_s in leader.items():
             own_s = max(own.get(address, math.inf), min_latency_s)

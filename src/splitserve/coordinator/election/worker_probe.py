@@ -60,9 +60,9 @@ class WorkerProbe:
         The process's own work does not count, because it would move with the leadership.
         """
         delay_s = PROBE_INTERVAL_S - PROBE_TIMEOUT_S
-        due_at, idle_cpu_s = time.monotonic() + delay_s, time.thread_time()
+        due_at, idle_cpu_s = time.monotonic() + delay_s, time.process_time()
         await asyncio.sleep(delay_s)
-        sent_at, sent_cpu_s = time.monotonic(), time.thread_time()
+        sent_at, sent_cpu_s = time.monotonic(), time.process_time()
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_S):
                 await self._endpoint.send_request(address, CheckLiveness())
@@ -72,5 +72,5 @@ class WorkerProbe:
             self._samples[address].clear()
             return
         lateness_s = max(sent_at - due_at - (sent_cpu_s - idle_cpu_s), 0.0)
-        round_trip_s = time.monotonic() - sent_at - (time.thread_time() - sent_cpu_s)
+        round_trip_s = max(time.monotonic() - sent_at - (time.process_time() - sent_cpu_s), 0.0)
         self._samples[address].append(min(lateness_s + round_trip_s, PROBE_TIMEOUT_S))

@@ -9,6 +9,7 @@ import math
 import os
 import socket
 import subprocess
+import time
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 
@@ -93,10 +94,13 @@ class GroupProcess:
 class ShadowPool:
     """Keeps one process per group that is ready to become its scheduler."""
 
-    def __init__(self, command: Sequence[str]) -> None:
+    def __init__(
+        self, command: Sequence[str], get_time: Callable[[], float] = time.monotonic
+    ) -> None:
         self.shadows: dict[int, ShadowClient] = {}  # These two are by group index.
         self._processes: dict[int, GroupProcess] = {}
         self._command = command
+        self._get_time = get_time
         self._unassigned: list[GroupProcess] = []
         self._removed_at = -math.inf
         self._tasks: set[asyncio.Task[None]] = set()
@@ -114,7 +118,7 @@ class ShadowPool:
             elif groups[index] != shadow.group:
                 shadow.group = groups[index]
                 self.send_message(index, shadow.group)
-        if asyncio.get_running_loop().time() >= self._removed_at + REPLACEMENT_DELAY_S:
+        if self._get_time() >= self._removed_at + REPLACEMENT_DELAY_S:
             for index in groups.keys() - self.shadows.keys():
                 self._add_shadow(index, groups[index])
 
@@ -123,7 +127,7 @@ class ShadowPool:
 
     def take_process(self, index: int) -> GroupProcess:
         """Return the process of the group's shadow or, if it has none, an empty one."""
-        self._removed_at = asyncio.get_running_loop().time()
+        self._removed_at = self._get_time()
         self.shadows.pop(index, None)
         return self._processes.pop(index, None) or self._take_unassigned_process()
 

@@ -1,0 +1,80 @@
+"""Runs the production log follower, shadow pool and shadow cores of one coordinator."""
+
+from unittest.mock import Mock
+
+from splitserve.coordinator.schedulers.process_pool import ShadowPool
+from splitserve.coordinator.standby import Standby
+from splitserve.protocol.scheduler import FollowGroup
+from splitserve.scheduler.shadow import SHADOW_INTERVAL_S, ShadowCore
+from tests.simulation.engine import Process
+
+
+class SimulatedShadow(Process):
+    """Has the interface of a `GroupProcess`, and its parent's name and network links."""
+
+    has_exited = False
+
+    def __init__(self, parent):
+        super().__init__(parent.engine, parent.name)
+        self.core = None
+        self._world = parent.world
+        self._pending_workers = set()
+        self.call_repeatedly(SHADOW_INTERVAL_S, self._poll_workers)
+
+    def set_handler(self, handle_event):
+        self._handle_event = handle_event
+
+    def send_message(self, message):
+        if isinstance(message, FollowGroup):
+            self.core = self.core or ShadowCore(message)
+            self.core.update_group(message)
+        else:
+            self.core.apply_commands(message)
+
+    def close(self):
+        self.is_alive = False
+
+    def crash(self):
+        self._handle_event(None)
+
+    def _poll_workers(self):
+        self._handle_event(self.core.build_status(self.engine.now))
+        for worker_id in self.core.group.addresses:
+            worker = self._world.workers[worker_id]
+            if worker not in self._pending_workers:
+                self._pending_workers.add(worker)
+                query = self.core.recovery.build_query(worker_id)
+                self._world.network.send_reliably(self, worker, self._answer_query, worker, query)
+
+    def _answer_query(self, worker, query):
+        def apply_listing(listing):
+            self._pending_workers.remove(worker)
+            self.core.apply_listing(worker.worker_id, query, listing)
+
+        self._world.network.send_reliably(
+            worker, self, apply_listing, worker.core.list_blocks(query)
+        )
+
+
+class SimulatedShadowPool(ShadowPool):
+    def __init__(self, parent):
+        super().__init__(command=[], get_time=lambda: parent.engine.now)
+        self._parent = parent
+
+    def list_processes(self):
+        return list(self._processes.values())
+
+    def take_recovery(self, start):
+        shadow = self.take_process(start.index)
+        shadow.close()
+        return shadow.core and shadow.core.take_recovery(start)
+
+    def _start_process(self):
+        return SimulatedShadow(self._parent)
+
+
+def create_standby(coordinator):
+    """The simulation has no model files, handshakes or latency probes."""
+    pool = SimulatedShadowPool(coordinator)
+    store = coordinator.world.store
+    return Standby(store, model_store=Mock(), endpoint=Mock(), probe=Mock(), pool=pool)

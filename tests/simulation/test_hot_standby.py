@@ -1,0 +1,146 @@
+"""Takeovers and scheduler restarts from shadows, whose hints may be outdated or from a lost log."""
+
+import math
+
+import pytest
+
+from splitserve.placement.replication import Replication
+from splitserve.protocol.scheduler import StartSequence
+from splitserve.protocol.worker import Poll
+from tests.simulation import rollback
+from tests.simulation.group import SimulatedGroup
+from tests.simulation.roverlake import start_full_load
+from tests.simulation.scenarios import (
+    OTHER_FAULTS,
+    WORKER_FAULTS,
+    disturb_network,
+    draw_duration,
+)
+from tests.simulation.world import World
+
+
+def kill_scheduler(world, worker, duration_s):
+    world.leader.kill_scheduler(world.rng.choice(list(world.leader.groups)))
+
+
+def pause_standby(world, worker, duration_s):
+    for process in (world.standby, *world.standby.standby.pool.list_processes()):
+        process.pause_for(duration_s)
+
+
+def kill_shadow(world, worker, duration_s):
+    for shadow in world.rng.choice([world.leader, world.standby]).standby.pool.list_processes()[:1]:
+        shadow.crash()
+
+
+def force_takeover(world, worker, duration_s):
+    world.standby.should_take_over = True
+
+
+def start_world(seed, replication=Replication.STREAM, **options):
+    world = World(seed, replication, has_shadows=True, **options)
+    world.start_clients()
+    if seed % 2 == 0:  # Otherwise most sessions end before a shadow has heard of them.
+        for worker in world.workers:
+            worker.slow_until = math.inf
+    world.engine.run_for(2)
+    return world
+
+
+def run_standby_faults(seed):
+    world = start_world(seed, list(Replication)[seed % len(Replication)])
+    rng, healed_at = world.rng, 0
+    faults = [kill_scheduler, force_takeover] * 2 + [pause_standby, kill_shadow, disturb_network]
+    faults += rng.sample(WORKER_FAULTS + OTHER_FAULTS, 4)
+    for _ in range(10):
+        world.engine.run_for(rng.choice([0.003, 0.03, 0.3, 1, 2]))
+        duration_s = draw_duration(world)
+        rng.choice(faults)(world, rng.choice(world.workers), duration_s)
+        healed_at = max(healed_at, world.engine.now + duration_s)
+    world.engine.run_for(healed_at - world.engine.now + 1.5)
+    for worker in world.workers:
+        world.change_worker("add", worker.name)
+    world.engine.run_for(0.5)
+    world.check_recovery()
+
+
+def run_rollback_under_a_standby(seed):
+    """The standby keeps the sessions and blocks of a term whose tags are going to be reused."""
+    world = start_world(seed)
+    backup = world.store.create_backup()
+    world.replace_leader()
+    world.engine.run_for(2)
+    world.leader.kill()
+    world.store.restore_backup(backup)
+    world.clients = [rollback.ResumingClient(world, *item) for item in enumerate(world.clients)]
+    rollback.restart_random_workers(world)
+    world.engine.run_for(6)
+    world.check_recovery()
+
+
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("run_schedule", [run_standby_faults, run_rollback_under_a_standby])
+def test_promises_hold(run_schedule, seed):
+    run_schedule(seed)
+
+
+def test_takeover_transfers_no_inventory_and_no_followed_prompt(monkeypatch):
+    def record_calls(method_name):
+        def call_method(self, *arguments):
+            messages.append(arguments[-1])
+            method(self, *arguments)
+
+        method, messages = getattr(SimulatedGroup, method_name), []
+        monkeypatch.setattr(SimulatedGroup, method_name, call_method)
+        return messages
+
+    world = start_world(0, copy_counts=(2,))
+    world.leader.kill()
+    batches, worker_messages = record_calls("receive_commands"), record_calls("send_to_worker")
+    token_count = sum(client.token_count for client in world.clients)
+    world.engine.run_for(2)
+    assert sum(client.token_count for client in world.clients) > token_count
+    assert all(message.since for message in worker_messages if isinstance(message, Poll))
+    commands = [command for batch in batches for command in batch.commands]
+    resumed = [c for c in commands if isinstance(c, StartSequence) and c.request is None]
+    assert resumed
+    world.check_recovery()
+
+
+@pytest.mark.parametrize(("is_frozen", "max_gap_s"), [(False, 0.3), (True, 0.6)])
+def test_fault_of_a_scheduler_restarts_only_that_scheduler(is_frozen, max_gap_s):
+    world = start_world(1, copy_counts=(2,), group_counts=(3,))
+    leader, groups = world.leader, dict(world.leader.groups)
+    world.wait_until(lambda: groups[0].core.cursors.sequences, "group 0 has no session")
+    for client in world.clients:
+        client.max_gap_s = 0
+    if is_frozen:
+        groups[0].pause_for(10)
+    else:
+        leader.kill_scheduler(0)
+    world.engine.run_for(2)
+    assert world.leader is leader
+    assert [index for index in groups if leader.groups[index] is not groups[index]] == [0]
+    assert max(client.max_gap_s for client in world.clients) < max_gap_s
+    assert not any(client.refusal_count for client in world.clients)
+    world.check_recovery()
+
+
+def test_scheduler_in_a_crash_loop_ends_the_term():
+    world = start_world(0)
+    leader = world.leader
+    for _ in range(4):
+        assert leader.is_alive
+        leader.kill_scheduler(0)
+        world.engine.run_for(0.2)
+    world.wait_until(lambda: world.leader is not leader, "no standby took over")
+    world.check_recovery()
+
+
+def test_forced_takeovers_at_full_load_leave_no_long_gap():
+    world, users = start_full_load(seed=0)
+    for _ in range(2):
+        standby = world.standby
+        standby.should_take_over = True
+        assert users.measure_load(1.5).max_gap_s < 0.2
+        assert world.leader is standby
