@@ -96,6 +96,7 @@ class Harness:
         self.active = FakeCoordinator("coordinator-0", self.log, tokenizer.fingerprint)
         self.standby = FakeCoordinator("coordinator-1", self.log, tokenizer.fingerprint)
         self.active.term = 1
+        self.gateways = {}
         self.gateway_tasks = {}
 
     async def __aenter__(self):
@@ -120,6 +121,7 @@ class Harness:
         }
         gateway = Gateway(GatewaySettings(**defaults | settings), self.tokenizer)
         self.gateway_tasks[gateway.url] = asyncio.create_task(gateway.run())
+        self.gateways[gateway.url] = gateway
         return gateway.url
 
     async def stop_gateway(self, url):

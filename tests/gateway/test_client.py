@@ -10,11 +10,12 @@ import sys
 
 import pytest
 
-from splitserve.client import AsyncClient, Client, GatewayError
+from splitserve.client import AsyncClient, Client, GatewayError, asynchronous, responses
 from splitserve.protocol.session import ChangeWorker
+from splitserve.timeouts import Timeouts
 from tests.gateway.fake_coordinator import compute_tokens
 from tests.gateway.harness import SEED
-from tests.helpers import wait_until
+from tests.helpers import TIMEOUT_S, wait_until
 
 
 @contextlib.asynccontextmanager
@@ -57,6 +58,36 @@ async def test_stream_continues_after_its_gateway_fails(harness, tmp_path, signa
                     harness.continue_generation()
     assert token_ids == compute_tokens(output.seed, 20)
     assert (output.finish_reason, output.usage["completion_tokens"]) == ("length", 20)
+
+
+async def test_silent_gateway_is_left_without_waiting_for_any_timeout(harness, monkeypatch):
+    monkeypatch.setattr(responses, "CHUNK_TIMEOUT_S", 3600)
+    monkeypatch.setattr(asynchronous, "DEFAULT_TIMEOUTS", Timeouts(request_hold_s=3600))
+    harness.log.position_limit = 5
+    arguments = ["--model", "synthetic:tiny", "--coordinator", harness.active.address, "--port", 0]
+    async with start_command("gateway", *arguments) as process:
+        url = re.search(r"http://\S+", (await process.stderr.readline()).decode())[0]
+        async with asyncio.timeout(TIMEOUT_S):
+            async with AsyncClient([url, harness.url]) as client:
+                async for output in client.stream_completion("hello", max_tokens=20):
+                    if output.position == 5:
+                        process.send_signal(signal.SIGSTOP)
+                        harness.continue_generation()
+            assert output.position == 20
+            async with AsyncClient([url, harness.url]) as client:  # Silent before the headers.
+                assert (await client.complete_prompt("hello", max_tokens=3)).position == 3
+
+
+async def test_slow_or_held_request_stays_on_its_gateway(harness):
+    harness.active.step_interval_s = 0.7
+    async with AsyncClient([harness.url, harness.start_gateway()]) as client:
+        assert (await client.complete_prompt("a", max_tokens=3)).position == 3
+        assert len(harness.active.received) == 1
+        harness.active.is_replying = False
+        request = asyncio.create_task(client.complete_prompt("a"))
+        await asyncio.sleep(1.5)
+        assert len(harness.active.received) == 2
+        request.cancel()
 
 
 async def test_request_without_a_response_creates_one_session(harness):

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from splitserve.gateway.monitoring.recovery import LagHistory, Restoration, describe_recovery
+from splitserve.protocol.nodes import VERSION, NodeReport, NodeStatus
 from splitserve.timeouts import Timeouts
 from tests.gateway.harness import fetch_metrics
 from tests.gateway.test_client import run_command, start_command
@@ -154,6 +155,36 @@ async def test_status_reports_clock_skew_until_it_is_corrected(harness):
     assert "Clock skew" in await run_command("status", "--url", harness.url)
     harness.active.clock_offset_s = 0
     await harness.wait_for_status(lambda status: status["clock_skew"] is None)
+
+
+async def test_silent_standby_is_named_with_its_remedy(harness):
+    await wait_for_event(harness, "the cluster is healthy")
+    harness.standby.is_silent = True
+    status = await harness.wait_for_status(lambda status: status["state"] == "degraded")
+    assert status["reason"] == "coordinator-1 is down"
+    await wait_for_event(harness, "coordinator-1 is down: it does not answer this gateway; check")
+
+
+async def test_reported_nodes_appear_in_status_events_and_metrics(harness):
+    harness.active.clock_offset_s = 4
+    report = NodeReport(
+        [
+            NodeStatus("log-2", "log", "host:1", "disk_error", "free space", "0.2.0", -64),
+            NodeStatus("worker-2", "worker", "", "disk_error", "its disk is full", "0.3.0", 96),
+        ]
+    )
+    for connection in harness.active.connections:
+        connection.send_message(report)
+    await wait_for_event(harness, "log-2 has a disk error: free space")
+    status = await harness.wait_for_status(lambda status: "100 s" in status["clock_skew"])
+    assert status["reason"] == "on worker-2, its disk is full"
+    assert re.search("log-2 is 60 s behind .* worker-2 is 100 s ahead", status["clock_skew"])
+    text = await (await harness.send_request("GET", "/metrics")).text()
+    assert 'node_state{node="log-2",role="log",state="disk_error"} 1.0' in text
+    assert 'node_info{node="worker-2",role="worker",version="0.3.0"} 1.0' in text
+    table = await run_command("status", "--url", harness.url)
+    assert re.search("log-2 .* disk_error +0.2.0", table) and "0.3.0" in table
+    assert await run_command("--version") == f"splitserve {VERSION}\n"
 
 
 async def test_watch_prints_each_event_once_and_outlives_its_gateway(harness):

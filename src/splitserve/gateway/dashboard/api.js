@@ -18,8 +18,8 @@ export class ConnectionError extends Error {}
 export const getApiKey = () => sessionStorage.getItem(KEY_STORAGE_NAME);
 export const setApiKey = (key) => sessionStorage.setItem(KEY_STORAGE_NAME, key);
 
-export async function fetchJson(path, method = "GET") {
-  const signal = AbortSignal.timeout(SILENCE_TIMEOUT_MS);
+export async function fetchJson(path, { method = "GET", timeoutMs = SILENCE_TIMEOUT_MS } = {}) {
+  const signal = AbortSignal.timeout(timeoutMs);
   const response = await sendRequest(path, { method, signal });
   return response.json().catch(throwConnectionError);
 }

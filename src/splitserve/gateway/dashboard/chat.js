@@ -10,11 +10,14 @@ const SCROLL_MARGIN_PX = 40;
 const history = [];
 let abortController = null; // Set while an answer is streaming.
 let unreachableNames = [];
+let isFollowing = true; // Whether the view stays at the end of the conversation.
 
 export function initializeChat() {
   getElement("chat-form").addEventListener("submit", (event) => {
     event.preventDefault();
-    if (!abortController) sendMessage();
+    if (abortController) return;
+    sendMessage(getElement("prompt").value);
+    getElement("prompt").value = "";
   });
   getElement("prompt").addEventListener("keydown", (event) => {
     if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
@@ -23,6 +26,23 @@ export function initializeChat() {
   });
   getElement("stop").addEventListener("click", () => abortController.abort());
   getElement("clear").addEventListener("click", clearChat);
+  followConversation(getElement("messages"));
+}
+
+/** Only scrolling up ends the following. A resize, as when the banner appears, does not. */
+function followConversation(list) {
+  let previousTop = 0;
+  list.addEventListener("scroll", () => {
+    const isAtEnd = list.scrollHeight - list.scrollTop - list.clientHeight < SCROLL_MARGIN_PX;
+    if (isAtEnd || list.scrollTop < previousTop) isFollowing = isAtEnd;
+    previousTop = list.scrollTop;
+  });
+  new ResizeObserver(scrollToEnd).observe(list);
+}
+
+function scrollToEnd() {
+  const list = getElement("messages");
+  if (isFollowing) list.scrollTop = list.scrollHeight;
 }
 
 export function clearChat() {
@@ -45,22 +65,37 @@ function markAnswer(label) {
   appendContent(answer, createElement("mark", { "data-label": label }));
 }
 
-async function sendMessage() {
-  const question = { role: "user", content: getElement("prompt").value };
+async function sendMessage(text) {
+  const question = { role: "user", content: text };
+  const prompt = createElement("p", { class: "user" }, text);
   const answer = createElement("p", { class: "assistant" });
-  getElement("prompt").value = "";
-  getElement("messages").append(createElement("p", { class: "user" }, question.content), answer);
-  answer.scrollIntoView({ block: "nearest" });
+  getElement("retry")?.remove();
+  isFollowing = true;
+  appendContent(getElement("messages"), prompt, answer);
   setAbortController(new AbortController());
   try {
     await streamAnswer([...history, question], answer, abortController.signal);
+    const content = answer.textContent;
+    if (content) history.push(question, { role: "assistant", content });
   } catch (error) {
-    appendContent(getElement("messages"), createElement("p", { role: "alert" }, error.message));
-    setChildren("chat-status", "failed");
+    showFailure(error, () => {
+      prompt.remove();
+      answer.remove();
+      sendMessage(text);
+    });
   }
   setAbortController(null);
-  const content = answer.textContent;
-  if (content) history.push(question, { role: "assistant", content });
+}
+
+function showFailure(error, retryMessage) {
+  const button = createElement("button", { id: "retry", type: "button" }, "Retry");
+  const alert = createElement("p", { role: "alert" }, error.message, button);
+  button.addEventListener("click", () => {
+    alert.remove();
+    retryMessage();
+  });
+  appendContent(getElement("messages"), alert);
+  setChildren("chat-status", "failed");
 }
 
 async function streamAnswer(messages, answer, signal) {
@@ -78,7 +113,8 @@ async function streamAnswer(messages, answer, signal) {
   }
   if (!signal.aborted) return;
   setChildren("chat-status", `${formatInteger(last.position)} tokens, stopped`);
-  if (last.id) await fetchJson(`v1/sessions/${last.id}/cancel`, "POST");
+  // The closed stream has already stopped the generation, so this request may fail.
+  if (last.id) fetchJson(`v1/sessions/${last.id}/cancel`, { method: "POST" }).catch(() => {});
 }
 
 function describeChunk({ choices, status, reason }) {
@@ -105,12 +141,9 @@ function createStallDetector() {
   };
 }
 
-/** Keeps the end of the conversation in view, unless the user has scrolled up. */
-function appendContent(parent, content) {
-  const list = getElement("messages");
-  const isAtEnd = list.scrollHeight - list.scrollTop - list.clientHeight < SCROLL_MARGIN_PX;
-  parent.append(content);
-  if (isAtEnd) list.scrollTop = list.scrollHeight;
+function appendContent(parent, ...content) {
+  parent.append(...content);
+  scrollToEnd();
 }
 
 function setAbortController(controller) {

@@ -4,22 +4,25 @@ import { ApiError, ConnectionError, fetchJson, getApiKey, setApiKey, sleep } fro
 import { renderChart } from "./chart.js";
 import { clearChat, initializeChat, markFailures } from "./chat.js";
 import { createElement, formatInteger, getElement, setChildren } from "./dom.js";
+import { listProblems, renderNodes } from "./nodes.js";
 import { renderShards } from "./shards.js";
 
 const POLL_INTERVAL_MS = 500;
+const POLL_TIMEOUT_MS = 1500; // A gateway answers these requests from its memory.
 
 const main = document.querySelector("main");
 
 async function refreshPage() {
   try {
-    const status = await fetchJson("status");
-    const activity = await fetchJson("activity");
+    const status = await fetchJson("status", { timeoutMs: POLL_TIMEOUT_MS });
+    const activity = await fetchJson("activity", { timeoutMs: POLL_TIMEOUT_MS });
     getElement("key-form").hidden = true;
     main.hidden = false;
     main.classList.toggle("stale", status.coordinator === null);
-    renderState(status.state, status.reason, activity.recovery);
+    renderState(status.state, status.reason, activity.recovery, listProblems(status));
     renderSummary(status, activity.gauges);
     renderShards(status, activity.restorations);
+    renderNodes(status);
     renderTraffic(activity);
     renderEvents(activity.events);
     markFailures(status.workers);
@@ -45,13 +48,15 @@ async function requestApiKey() {
   form.reset();
 }
 
-function renderState(state, reason, recovery) {
+function renderState(state, reason, recovery, problems = []) {
   document.title = `${state} · splitserve`;
-  getElement("state").className = getElement("problem").className = state;
-  getElement("problem").hidden = !reason;
+  getElement("state").className = state;
+  getElement("problem").className = state === "healthy" ? "warning" : state;
+  getElement("problem").hidden = !reason && !problems.length;
   setChildren("state", state);
   setChildren("reason", reason ?? "");
   setChildren("recovery", recovery ?? "");
+  setChildren("remedies", ...problems.map((text) => createElement("li", {}, text)));
 }
 
 function renderSummary(status, gauges) {
@@ -77,11 +82,14 @@ function renderTraffic({ samples, time }) {
   for (const sample of samples) {
     const point = { ageS: time - sample.time, state: sample.state };
     rates.push({ ...point, line: sample.tokens_per_s });
-    gaps.push({ ...point, line: 1000 * sample.mean_gap_s, bar: 1000 * sample.longest_stall_s });
+    const stallS = Math.max(sample.longest_stall_s, sample.ongoing_stall_s);
+    gaps.push({ ...point, line: 1000 * sample.mean_gap_s, bar: 1000 * stallS });
   }
   const stallMs = Math.max(0, ...gaps.map((point) => point.bar));
   setChildren("rate", formatInteger(rates.at(-1)?.line ?? 0));
-  setChildren("stall", stallMs ? `worst ${formatInteger(stallMs)}` : "no stall");
+  const worst = stallMs ? `worst ${formatInteger(stallMs)}` : "no stall";
+  const ongoingS = samples.at(-1)?.ongoing_stall_s;
+  setChildren("stall", ongoingS ? `stalled for ${formatInteger(1000 * ongoingS)}` : worst);
   renderChart("rate-chart", rates);
   renderChart("stall-chart", gaps);
 }

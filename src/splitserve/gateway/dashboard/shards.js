@@ -18,7 +18,7 @@ export function renderShards({ shards, workers }, restorations) {
   setChildren("shards", ...rows.flat());
 }
 
-// A ring's workers each hold many ranges, so only the worker that runs a range is shown.
+// A ring's workers each hold many ranges, so only the worker that runs a range gets a card.
 function mergeRingShards(shards) {
   const names = shards.flatMap((shard) => shard.workers);
   if (new Set(names).size === names.length) return shards;
@@ -26,7 +26,8 @@ function mergeRingShards(shards) {
   for (const { group, layers, workers } of shards) {
     const last = stages.at(-1);
     if (last?.group === group && last.workers[0] === workers[0]) last.layers[1] = layers[1];
-    else stages.push({ group, layers: [...layers], workers: workers.slice(0, 1) });
+    else stages.push({ group, layers: [...layers], workers: workers.slice(0, 1), backups: [] });
+    stages.at(-1).backups.push({ layers, names: workers.slice(1) });
   }
   return stages;
 }
@@ -35,11 +36,19 @@ function createRow(title, columns) {
   return [createElement("h3", {}, title), createElement("div", { class: "row" }, ...columns)];
 }
 
-function createShard({ layers: [start, end] }, copies) {
-  const title = end === start + 1 ? `Layer ${start}` : `Layers ${start}–${end - 1}`;
+function createShard({ index, layers, backups }, copies) {
+  const range = formatLayers(layers);
+  const label = backups ? `Layers ${range}` : `Shard ${index}: layers ${range}`;
+  const title = createElement("small", {}, label);
+  const notes = (backups ?? []).map((backup) => {
+    const text = `Backup of ${formatLayers(backup.layers)}: ${backup.names.join(", ") || "none"}`;
+    return createElement("small", {}, text);
+  });
   if (!copies.length) copies.push(createElement("div", { class: "worker down" }, "no worker"));
-  return createElement("div", { class: "shard" }, createElement("small", {}, title), ...copies);
+  return createElement("div", { class: "shard" }, title, ...copies, ...notes);
 }
+
+const formatLayers = ([start, end]) => (end === start + 1 ? `${start}` : `${start}–${end - 1}`);
 
 function createWorker({ name, address, state, detail, lag_tokens: lagTokens }, restorations) {
   const restoration = ["loading", "restoring"].includes(state) ? restorations[name] : undefined;
