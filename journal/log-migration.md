@@ -39,6 +39,15 @@ etcd 3.4 visits every key of a range, even with a limit, so paging through one r
 The copy cuts the key space at each bucket and at every 64th session. The ranges are adjacent, so a key that
 no index names is copied too.
 
+## Checks
+
+- 10,003 sessions (163 MB) took 51 s to copy, on a heavily loaded machine (load average near 50 on 32 cores).
+  All of them loaded afterwards.
+- A cluster of the real release 0.1.0 had its log nodes upgraded one at a time, and kept serving from etcd. The
+  log migrated when the old coordinators stopped, and the new ones found both of its sessions.
+- `MIGRATION_SEED_COUNT=10 pytest tests/tokenlog/test_migration.py` passes. Each seed kills one to three
+  nodes in each of three phases. These are process crashes; power loss was not tested.
+
 ## Limits
 
 Sessions pause from the seal until the journal runs, and in that time all three nodes are needed, as after

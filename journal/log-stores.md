@@ -24,8 +24,19 @@ magnitude only. Times run from the append of a token to its commit, as p50 / max
 
 The tuned etcd has the lowest election timeout that a log node accepts (100 ms, with 10 ms heartbeats), a
 hedge after 30 ms and a retry after 10 ms. It still exceeds 200 ms for three of the four faults, and
-does little for a slow leader, which keeps its heartbeats going. The journal is therefore the default. It
-costs more disk space.
+does little for a slow leader, which keeps its heartbeats going. The journal is therefore the default.
+
+The size row suggested that the journal needs more space, but it includes the last 15 s of transactions.
+After a migration, 10,003 sessions took 154 MB, against 163 MB in etcd.
+
+With 23,504 sessions (388 MB) instead of 941, a takeover on the journal loaded 200 sessions in 0.19 and
+0.30 s instead of 0.25 and 0.30 s. The run with 24 hours of sessions is `--hours 24`; by extrapolation it needs
+19 GB per node.
+
+With an idle leader and an empty log, three journal nodes used 3.8% of a core and wrote 0.74 GB a day
+(over 20 s). etcd used 24% and wrote 83 GB a day, and the tuned one 39% and 84 GB (over 5 s). With 367 MB,
+20 to 40 s after the load, the journal still used 16% and wrote at 24 GB a day. Its scrubbing and erasure
+run in that window, but their shares were not measured.
 
 ## Decisions
 

@@ -29,8 +29,7 @@ def assert_log_has_delivered_tokens(cluster, load):
     cluster.inject_fault("restart", status["coordinator"])
 
 
-@pytest.mark.parametrize("action", ["kill", "pause", "isolate"])
-def test_log_leader_fault_does_not_depose_the_coordinator(cluster, action):
+def assert_term_survives_log_leader_fault(cluster, action):
     with run_load(cluster) as load:
         leader = get_log_leader(cluster)
         epoch = cluster.get_status()["epoch"]
@@ -40,6 +39,18 @@ def test_log_leader_fault_does_not_depose_the_coordinator(cluster, action):
         assert cluster.wait_for_state("degraded")["epoch"] == epoch
         cluster.inject_fault("restart" if action == "kill" else "heal", leader)
         cluster.wait_for_state("healthy")
+
+
+@pytest.mark.parametrize("action", ["kill", "pause", "isolate"])
+def test_log_leader_fault_does_not_depose_the_coordinator(cluster, action):
+    assert_term_survives_log_leader_fault(cluster, action)
+
+
+def test_etcd_leader_faults_do_not_depose_the_coordinator(create_cluster):
+    cluster = create_cluster("--shards=1", "--log-store=etcd")
+    assert (cluster.get_node_directory("log-0") / "etcd").is_dir()
+    for action in ("kill", "pause", "isolate"):
+        assert_term_survives_log_leader_fault(cluster, action)
 
 
 def test_every_log_member_is_wiped_in_turn(cluster):
