@@ -43,6 +43,11 @@ class WeightsReady:
     worker_id: int
 
 
+@dataclass(slots=True)
+class WorkerStopping:
+    worker_id: int
+
+
 # From the rest of the coordinator
 
 
@@ -64,5 +69,12 @@ class ReconcileDue:
     idle_groups: Collection[int]  # Without any assigned session or reservation.
 
 
-WorkerEvent = WorkerConnected | WorkerDisconnected | KvPoolReady | WeightsProgress | WeightsReady
+WorkerEvent = (
+    WorkerConnected
+    | WorkerStopping
+    | WorkerDisconnected
+    | KvPoolReady
+    | WeightsProgress
+    | WeightsReady
+)
 MembershipEvent = WorkerEvent | GroupReported | EpochCommitted | ReconcileDue

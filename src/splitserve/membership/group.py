@@ -211,7 +211,7 @@ class Group:
             ),
             replica.configuration,
             replica.has_weights,
-            is_draining=not worker.is_active,
+            is_draining=worker.is_stopping or not worker.is_active,
             assignment=replica.assignment,
             memory_limit=worker.memory_limit,
             block_count=replica.block_count,

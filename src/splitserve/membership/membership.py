@@ -71,6 +71,8 @@ class Membership:
                 self._enter_epoch(epoch)
             case events.WorkerConnected():
                 self._handle_connection(event)
+            case events.WorkerStopping(worker_id):
+                self._handle_stopping(self.workers[worker_id])
             case events.WorkerDisconnected():
                 self._handle_disconnection(event)
             case events.KvPoolReady() | events.WeightsProgress() | events.WeightsReady():
@@ -242,6 +244,12 @@ class Membership:
             substitute.set_substitute(True)
         elif is_looping and not others and (spare := self._find_candidate(slot, excluded=worker)):
             self._admit_worker(spare, slot)
+
+    def _handle_stopping(self, worker: Worker) -> None:
+        if not worker.is_stopping and (replica := self.find_replica(worker)):
+            logger.info("%s is stopping", worker.name)
+            worker.mark_stopping()
+            self._groups[replica.slot.group].publish_replica(replica)
 
     def _handle_disconnection(self, event: events.WorkerDisconnected) -> None:
         worker = self.workers[event.worker_id]

@@ -76,6 +76,8 @@ def _describe_state(membership: Membership, worker: Worker) -> tuple[protocol.Wo
         return "refused", problem
     if replica is None:
         return "spare", ""
+    if worker.is_stopping:
+        return "draining", "it got SIGTERM, and exits once other workers run its layers"
     if not worker.is_active:
         return "draining", "waiting for the other replicas of its layers to take over"
     status = membership.get_replica_status(replica)

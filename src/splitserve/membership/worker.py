@@ -39,6 +39,7 @@ class Worker:
         self.memory_limit = 0
         self.speed = 1.0
         self.has_stalled = False  # This incarnation was replaced for making no progress.
+        self.is_stopping = False  # It keeps its slot, but routes should avoid it.
         self.restart_interval_s = math.inf  # Between its last two restarts as a member.
         self.served_at = 0.0  # When its last replica was last alive.
         self._clock = clock
@@ -69,6 +70,7 @@ class Worker:
         record = self.record
         has_restarted = record.incarnation not in (0, event.incarnation)
         self._set_state(WorkerState.IDLE)
+        self.is_stopping = False
         self.memory_limit, self.speed = event.memory_limit, event.speed
         record.failure_domain = event.failure_domain
         record.incarnation = event.incarnation
@@ -127,6 +129,9 @@ class Worker:
 
     def release_slot(self) -> None:
         self.record.slot = None
+
+    def mark_stopping(self) -> None:
+        self.is_stopping = True
 
     def mark_stalled(self) -> None:
         self.has_stalled = True

@@ -73,6 +73,10 @@ class AttachScheduler(Message):
     epoch: int = 0  # At which the scheduler started.
 
 
+class Stopping(Message):
+    """Repeated on the control connection after SIGTERM. The worker exits once it gets no steps."""
+
+
 class WorkerInfo(Message):
     incarnation: int  # Random per process.
     memory_limit: int
@@ -516,5 +520,13 @@ BlockCommand = CopyBlocks | DropBlocks | FetchBlocks
 ControlMessage = Configure | AssignLayers | Step | ChainedStep | BlockCommand | Scrub | Poll
 WorkerEvent = StepResult | StepRejected | Report
 FromWorker = (
-    WorkerEvent | WorkerInfo | NodeDescription | TermRefused | Done | Data | LoadProgress | ReadBlob
+    WorkerEvent
+    | WorkerInfo
+    | Stopping
+    | NodeDescription
+    | TermRefused
+    | Done
+    | Data
+    | LoadProgress
+    | ReadBlob
 )

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
+from splitserve.placement.layout import format_ranges
 from splitserve.protocol.nodes import NodeStatus, Severity
 from splitserve.protocol.session import ClusterStatus, ShardStatus, WorkerStatus
 
@@ -24,13 +25,13 @@ def describe_changes(previous: ClusterStatus, status: ClusterStatus) -> Iterator
     if (eviction_count := status.eviction_count - previous.eviction_count) > 0:
         subject = "a worker was" if eviction_count == 1 else f"{eviction_count} workers were"
         yield "warning", f"{subject} evicted and fenced; the epoch is now {status.epoch}"
-    previous_states = {worker.name: worker.state for worker in previous.workers}
+    previous_states = {worker.name: _get_condition(worker) for worker in previous.workers}
     changed_workers = defaultdict(list)
     for worker in status.workers:
-        if previous_states.pop(worker.name, None) != worker.state:
-            changed_workers[worker.state].append(worker)
+        if previous_states.pop(worker.name, None) != _get_condition(worker):
+            changed_workers[_get_condition(worker)].append(worker)
     for state, workers in changed_workers.items():
-        if len(workers) > MAX_SEPARATE_EVENTS and state not in _FAILURE_STATES:
+        if len(workers) > MAX_SEPARATE_EVENTS and state not in (*_FAILURE_STATES, "impaired"):
             yield "info", f"{len(workers)} workers are now {state}"
         else:
             yield from (_describe_worker(worker, status) for worker in workers)
@@ -50,27 +51,29 @@ def describe_node_changes(
             yield severity, f"{message}: {node.detail}" if node.detail else message
 
 
+def _get_condition(worker: WorkerStatus) -> str:
+    """A healthy worker has a `detail` if it is slow, or has less memory than planned."""
+    return "impaired" if worker.state == "healthy" and worker.detail else worker.state
+
+
 def _describe_worker(worker: WorkerStatus, status: ClusterStatus) -> Change:
-    shard = next((shard for shard in status.shards if worker.name in shard.workers), None)
-    subject = f"{worker.name} ({_format_shard(shard)})" if shard else worker.name
-    message = f"{subject} {_PREDICATES.get(worker.state, f'is {worker.state}')}"
+    shards = [shard for shard in status.shards if worker.name in shard.workers]
+    subject = f"{worker.name} ({_format_shards(shards)})" if shards else worker.name
+    condition = _get_condition(worker)
+    message = f"{subject} {_PREDICATES.get(condition, f'is {condition}')}"
     if worker.detail:
         message += f": {worker.detail}"
-    if worker.state not in _FAILURE_STATES:
-        return "info", message
-    if shard is None or worker.state == "suspect":
+    if condition not in _FAILURE_STATES:
+        return "warning" if condition == "impaired" else "info", message
+    if not shards or condition == "suspect":
         return "warning", message
-    servers = [
-        other.name
-        for other in status.workers
-        if other.name in shard.workers and other.state in _SERVING_STATES
-    ]
-    if not servers:
+    live_names = [other.name for other in status.workers if other.state in _SERVING_STATES]
+    if any(set(shard.workers).isdisjoint(live_names) for shard in shards):
         return "critical", f"{message}; its shard has no other live copy"
+    servers = [name for name in live_names if any(name in shard.workers for shard in shards)]
     return "warning", f"{message}; its sessions continue on {', '.join(servers)}"
 
 
-def _format_shard(shard: ShardStatus) -> str:
-    start, end = shard.layers
-    layers = f"layer {start}" if end == start + 1 else f"layers {start}-{end - 1}"
-    return f"group {shard.group}, {layers}"
+def _format_shards(shards: list[ShardStatus]) -> str:
+    layers = [layer for shard in shards for layer in range(*shard.layers)]
+    return f"group {shards[0].group}, layer{'s' if layers[1:] else ''} {format_ranges(layers)}"

@@ -14,7 +14,7 @@ from splitserve.membership import effects, events
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.membership.provisioning.remote_device import DefectiveWorkerError, RemoteDevice
 from splitserve.model.shard import Shard
-from splitserve.protocol.worker import AssignLayers, Data, Hello, ReadBlob, WorkerInfo
+from splitserve.protocol.worker import AssignLayers, Data, Hello, ReadBlob, Stopping, WorkerInfo
 from splitserve.rpc.connection import Connection, RemoteError
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.frame import Envelope
@@ -177,6 +177,8 @@ class WorkerClient:
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
         if isinstance(envelope.message, ReadBlob) and not self._is_closed:
             self._context.tasks.create_task(self._send_blob(connection, envelope))
+        elif isinstance(envelope.message, Stopping):
+            self._dispatch_event(events.WorkerStopping(self._worker_id))
 
     def handle_close(self, connection: Connection) -> None:
         self._connection = None
