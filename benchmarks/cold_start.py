@@ -28,7 +28,7 @@ from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.membership.provisioning.remote_device import RemoteDevice
 from splitserve.model.shard import Blob, Shard, WeightBuffer
 from splitserve.model.synthetic import generate_bytes
-from splitserve.placement.planner import Placement
+from splitserve.placement.layout import Placement
 from splitserve.placement.resources import ShardSize
 from splitserve.placement.topology import Topology
 from splitserve.protocol.worker import Data, FromWorker, Hello

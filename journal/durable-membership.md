@@ -44,7 +44,11 @@ The pool had every byte that the weights left, and its size is part of each work
 | Leave 0.5% free | No KV is lost: 256 MiB to 255.75 MiB on all workers served again, with no wrong token. Llama-3-70B on 16 GiB goes from 22 sessions to 21, because it was on the boundary |
 | Shrink once no session has run for an eviction timeout | Covers larger losses, and placements of 0.1.0, which have no reserve. 256 MiB to 230 MiB on all workers served again after that timeout, with no wrong token |
 
-The last two are both used.
+The last two were used at first. That left a gap: under continuous load, a worker beyond the reserve stayed
+refused for ever. The shrinking is now replaced by pools of unequal size, which needed less than feared. The
+scheduler's inventory keeps the placement's size, and only its allocator has a limit, the smallest pool of any member.
+So no state is stored, and the limit ends by itself. Invalidating the blocks beyond the limit would make each
+conversation recompute from its first such block, so a new turn copies them with `CopyBlocks` instead.
 
 ## Spares
 

@@ -36,9 +36,13 @@ def test_suggested_remedy_removes_the_shortfall(remedy):
     assert "shortfall" not in run_plan(*LLAMA_70B, "--weight-size=40GB", "--sessions=200", *remedy)
 
 
-def test_example_cluster_holds_200_sessions():
+def test_example_cluster_is_a_ring_of_six():
+    assert "168 fit" in run_plan(f"--config={DEPLOY_DIRECTORY}/cluster.toml")
+
+
+def test_example_cluster_holds_200_sessions_on_twelve_workers():
     config = f"--config={DEPLOY_DIRECTORY}/cluster.toml"
-    output = run_plan(config, "--sessions=200", "--link-speed=40 Mbps")
+    output = run_plan(config, "--workers=12", "--group-size=12", "--link-speed=40 Mbps")
     assert "218 fit" in output
     assert "13.8 Mbit/s" in output  # 2,000 tokens/s of 640 B of activations and 224 B of KV.
 

@@ -15,7 +15,7 @@ import msgspec
 from splitserve.gateway.sessions.metadata import MessageSpan, ResponseMetadata, SessionMetadata
 from splitserve.membership import cluster_state
 from splitserve.membership.cluster_state import ClusterRecord, WorkerRecord
-from splitserve.placement.planner import Placement
+from splitserve.placement.layout import Placement
 from splitserve.placement.topology import Slot, Topology
 from splitserve.protocol.session import SessionRequest
 from splitserve.tensor.sampling import SamplingParams

@@ -11,8 +11,8 @@ from splitserve.membership.cluster_state import (
     encode_cluster_record,
 )
 from splitserve.membership.membership import Membership
-from splitserve.placement.planner import ShardSize, plan_placement
-from splitserve.placement.resources import WorkerSpec
+from splitserve.placement.planner import plan_placement
+from splitserve.placement.resources import ShardSize, WorkerSpec
 from splitserve.placement.topology import Topology
 from splitserve.protocol.scheduler import (
     GroupStatus,

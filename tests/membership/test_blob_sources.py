@@ -6,7 +6,7 @@ from splitserve.membership.cluster_state import create_cluster_record
 from splitserve.membership.provisioning.blob_sources import list_blob_sources
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.model.shard import Blob
-from splitserve.placement.planner import Placement
+from splitserve.placement.layout import Placement
 from splitserve.placement.resources import ShardSize
 from splitserve.placement.topology import Topology
 

@@ -4,7 +4,7 @@ import itertools
 from array import array
 
 from splitserve.clock import Clock
-from splitserve.placement.planner import Placement
+from splitserve.placement.layout import Placement
 from splitserve.placement.topology import Topology
 from splitserve.protocol.scheduler import BlocksAdopted, GroupOutput, StartSequence
 from splitserve.protocol.session import OpenSession, SessionRequest, SessionUpdates

@@ -13,7 +13,7 @@ import msgspec
 
 from splitserve.cluster.packet_loss import FAST_RETRANSMISSION_S, Packet, apply_packet_loss
 from splitserve.coordinator.interface import GatewayMessage
-from splitserve.placement.planner import Placement
+from splitserve.placement.layout import Placement
 from splitserve.placement.resources import ShardSize
 from splitserve.placement.topology import Topology
 from splitserve.protocol.session import OpenSession, SessionRequest, SessionUpdates

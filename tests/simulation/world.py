@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from splitserve.coordinator.interface import GatewayMessage, SessionsExpired
 from splitserve.membership.cluster_state import create_cluster_record, encode_cluster_record
-from splitserve.placement.planner import Placement
+from splitserve.placement.layout import Placement
 from splitserve.placement.resources import ShardSize
 from splitserve.placement.topology import Topology
 from splitserve.protocol.session import ChangeWorker

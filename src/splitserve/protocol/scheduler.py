@@ -10,8 +10,7 @@ from enum import IntEnum
 
 import msgspec
 
-from splitserve.placement.layout import Assignment
-from splitserve.placement.planner import Placement
+from splitserve.placement.layout import Assignment, Placement
 from splitserve.placement.topology import Slot
 from splitserve.protocol.message import Message
 from splitserve.protocol.session import FinishReason, SessionRequest, WorkerState

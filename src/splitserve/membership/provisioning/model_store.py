@@ -5,7 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from splitserve.model.loader import Model
 from splitserve.model.shard import Blob, Shard, WeightBuffer
-from splitserve.placement.planner import Placement, ShardSize
+from splitserve.placement.layout import Placement
+from splitserve.placement.resources import ShardSize
 from splitserve.protocol.worker import BlobSpec, BufferSpec, DefineLayer
 from splitserve.tensor.device import BLOCK_SIZE
 

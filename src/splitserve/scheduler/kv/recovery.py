@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
-from splitserve.placement.planner import Placement
+from splitserve.placement.layout import Placement
 from splitserve.protocol.inventory import BlockList, ListBlocks
 from splitserve.protocol.worker import AttachScheduler, BlockHeader, Report
 from splitserve.scheduler.kv.block_manager import BlockManager

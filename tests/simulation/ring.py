@@ -1,0 +1,171 @@
+"""Simulated rings. Run many with `python -m tests.simulation.ring FIRST COUNT`."""
+
+import logging
+import math
+import random
+import sys
+import traceback
+
+from msgspec.structs import replace
+
+from splitserve.placement.layout import Placement
+from splitserve.placement.planner import plan_layouts
+from splitserve.placement.resources import ShardSize, WorkerSpec
+from splitserve.placement.topology import BackupLayout, Ring, Topology
+from splitserve.protocol.worker import AssignLayers, Residency
+from splitserve.settings import Settings
+from tests.simulation import scenarios
+from tests.simulation.client import CONTEXT_LENGTH
+from tests.simulation.engine import Engine, Network
+from tests.simulation.event_loop import close_event_loops
+from tests.simulation.model import BLOCK_SIZE, VOCAB_SIZE
+from tests.simulation.worker import SimulatedWorker
+from tests.simulation.world import World
+
+PAGE_BYTES = 8 * BLOCK_SIZE
+LAYER_LOAD_S = 0.2
+STAGING_S = 0.3
+
+
+class RingWorker(SimulatedWorker):
+    """Has memory for a few layers, and reads the others from its disk one at a time."""
+
+    def __init__(self, world, worker_id):
+        self._block_count = world.placement.block_count
+        self._loading_layer = None
+        super().__init__(world, worker_id)
+
+    def create_device(self):
+        device = super().create_device()
+        device.memory_limit = self.world.memory_limits[self.worker_id]
+        return device
+
+    def create_layout(self):
+        return replace(super().create_layout(), block_count=self._block_count)
+
+    def apply_provisioning(self, effect):
+        handle = effect.slot and f"{effect.slot.group}.{effect.block_count}"
+        if handle != self._pool_handle:
+            self._pool_handle, self._block_count = handle, effect.block_count or self._block_count
+            self.core.detach_pool()
+            if handle:
+                self.attach_pool(str(effect.slot.group))
+        if handle:
+            served, shards = effect.assignment.served, effect.assignment.shards
+            assignment = AssignLayers(0, list(served), list(shards[len(served) :]))
+            self.core.handle_control_message(assignment, self.engine.now)
+
+    def load_layers(self):
+        if layers := self.core.layers:
+            self.call_later(STAGING_S, self._finish_staging, layers, list(layers.hosted))
+            self._start_loading(layers)
+
+    def _finish_staging(self, layers, staged):
+        for layer in staged:
+            if layers.residency[layer] == Residency.STAGING:
+                layers.set_residency(layer, Residency.DISK)
+        self._start_loading(layers)
+
+    def _start_loading(self, layers):
+        states = (Residency.DISK, Residency.LOADING)
+        layer = next((i for i in layers.targets if layers.residency[i] in states), None)
+        if layers is not self.core.layers or layer is None:
+            return
+        if layers.residency[layer] == Residency.DISK:  # It preempts any other load.
+            for other, residency in enumerate(layers.residency):
+                if residency == Residency.LOADING:
+                    layers.set_residency(other, Residency.DISK)
+            layers.set_residency(layer, Residency.LOADING)
+            load = self._loading_layer = object()
+            self.call_later(self.world.layer_load_s, self._finish_loading, layers, layer, load)
+
+    def _finish_loading(self, layers, layer, load):
+        if load is self._loading_layer and layers.residency[layer] == Residency.LOADING:
+            layers.set_residency(layer, Residency.MEMORY)
+            self._start_loading(layers)
+
+
+class RingWorld(World):
+    layer_load_s = LAYER_LOAD_S
+
+    def __init__(self, seed, worker_count=None, spare_count=None, extra_layers=None, scale=1):
+        """The survivors of one failure have room for `extra_layers` each. None draws a value."""
+        self._scale = scale
+        rng = self.rng = random.Random(seed)
+        self.engine = Engine()
+        self.network = Network(self.engine, rng)
+        group_count = 1 if worker_count else rng.choice([1, 1, 1, 2])
+        if worker_count:
+            layer_count = 4 * worker_count
+        else:
+            worker_count = rng.randint(2, 6)
+            layer_count = rng.randint(2 * worker_count, 3 * worker_count)
+        self.shard_count = layer_count
+        ring = Ring(worker_count, 1, rng.choice([BackupLayout.MIXED, *BackupLayout]))
+        self.placement = Placement(
+            Topology(layer_count, 2, group_count, CONTEXT_LENGTH, ring=ring),
+            layer_ranges=tuple((layer, layer + 1) for layer in range(layer_count)),
+            required_bytes=(),
+            block_count=0,
+            block_size=BLOCK_SIZE,
+            shard_sizes=(ShardSize(0, PAGE_BYTES),) * layer_count,
+        ).resize_pool(scale * rng.choice([24, 48, 96]))
+        self.settings = Settings(has_credentials=True, eviction_timeout_s=1.0)
+        slot_count = self.placement.topology.slot_count
+        spare_count = rng.choice([0, 0, 1]) if spare_count is None else spare_count
+        min_layer_count = math.ceil(layer_count / (worker_count - 1))
+        extra_counts = [0, 0, 1, 2] if extra_layers is None else [extra_layers]
+        self.memory_limits = [
+            (min_layer_count + rng.choice(extra_counts)) * self.placement.required_bytes[0]
+            for _ in range(slot_count + spare_count)
+        ]
+        specs = [WorkerSpec(limit, "") for limit in self.memory_limits[:slot_count]]
+        self.layouts = plan_layouts(self.placement, specs)
+        self.workers = [RingWorker(self, index) for index in range(len(self.memory_limits))]
+        self.documents = [rng.choices(range(VOCAB_SIZE), k=rng.randint(0, 60)) for _ in range(3)]
+        self.start_coordinators()
+
+    @property
+    def promotion_s(self):
+        return LAYER_LOAD_S * max(len(a.promoted) for layout in self.layouts for a in layout)
+
+    def get_status(self):
+        return self.leader.core.get_status()
+
+    def get_mover(self):
+        return self.list_groups()[0].ring.mover
+
+    def take_max_gap(self):
+        gap_s = max(client.max_gap_s for client in self.clients)
+        for client in self.clients:
+            client.max_gap_s = 0
+        return gap_s
+
+    def add_worker(self):
+        self.memory_limits.append(self.memory_limits[0])
+        self.workers.append(RingWorker(self, len(self.workers)))
+        self.change_worker("add", self.workers[-1].name)
+
+
+def run_seed(seed):
+    try:
+        world = RingWorld(seed)
+        if seed % 4 == 0:
+            return scenarios.inject_single_faults(world, extra_stall_s=world.promotion_s)
+        return scenarios.inject_overlapping_faults(world, seed)
+    finally:
+        close_event_loops()
+
+
+if __name__ == "__main__":
+    logging.disable()
+    first_seed, seed_count = map(int, sys.argv[1:3])
+    failure_count = 0
+    for seed in range(first_seed, first_seed + seed_count):
+        try:
+            run_seed(seed)
+        except Exception:
+            failure_count += 1
+            print(f"seed {seed}: {traceback.format_exc(limit=-2)}", flush=True)
+    print(f"{failure_count} of {seed_count} seeds failed")
+    sys.exit(failure_count > 0)
