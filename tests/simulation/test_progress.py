@@ -40,7 +40,7 @@ def create_world_with_two_shards(replication=Replication.STREAM, copy_count=2):
     )
 
 
-def congest_last_copy(world):
+def congest_last_copy(world, delay_s):
     """Freeze one copy of shard 0, and delay the other's steps as retransmissions would.
 
     Its small messages stay on time, so it answers polls and its link probes arrive.
@@ -48,7 +48,7 @@ def congest_last_copy(world):
 
     def send_steps_late(worker_id, message):
         if isinstance(message, Step):
-            survivor.call_later(4, send_to_peer, worker_id, message)
+            survivor.call_later(delay_s, send_to_peer, worker_id, message)
             return True
         return send_to_peer(worker_id, message)
 
@@ -86,7 +86,7 @@ def test_group_without_progress_refuses_sessions_and_recovers(is_client_connecte
     gateway = RecordingGateway(world)
     gateway.open_session(0)
     world.wait_until(lambda: gateway.token_times, "the session has no token")
-    survivor = congest_last_copy(world)
+    survivor = congest_last_copy(world, delay_s=1000)
     world.engine.run_for(5.5)
     assert world.leader.core.get_status().reason == NO_PROGRESS_OUTAGE
     if not is_client_connected:
@@ -106,6 +106,19 @@ def test_group_without_progress_refuses_sessions_and_recovers(is_client_connecte
     assert_complete(world, 41)
     if is_client_connected:
         assert_complete(world, 0)
+
+
+@pytest.mark.parametrize("delay_s", [0.2, 1, 4])
+def test_last_copy_with_late_steps_serves_slowly(delay_s):
+    world = create_world_with_two_shards()
+    gateway = RecordingGateway(world)
+    gateway.open_session(0)
+    world.wait_until(lambda: gateway.token_times, "the session has no token")
+    congest_last_copy(world, delay_s)
+    world.engine.run_for(28 * (1.2 * delay_s + 0.1))
+    assert_complete(world, 0)
+    gateway.open_session(1)
+    world.wait_until(lambda: 1 in gateway.token_times, "the new session has no token")
 
 
 @pytest.mark.parametrize("step_duration_s", [1, 15])

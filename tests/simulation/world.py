@@ -147,12 +147,16 @@ class World:
         core = self.leader.core
         self.wait_until(lambda: not core.sessions.admission.running, "a sequence was leaked")
         self.engine.run_for(0.1)
-        counts = {group.kv.blocks.available_count for group in self.list_groups()}
-        counts |= {g.capacity.free_block_count for g in core.sessions.groups.values()}
-        check_promise(counts == {self.placement.block_count}, "blocks were leaked")
+        # A probe step holds a block for a moment.
+        self.wait_until(self._are_all_blocks_free, "blocks were leaked", 5)
         self.leader.dispatch_event(SessionsExpired(list(self.log.sessions)))
         replicas = [worker.core.replica for worker in self.workers if worker.core.replica]
         self.wait_until(lambda: not any(r.cache.table.headers for r in replicas), "KV outlived")
+
+    def _are_all_blocks_free(self):
+        counts = {group.kv.blocks.available_count for group in self.list_groups()}
+        counts |= {g.capacity.free_block_count for g in self.leader.core.sessions.groups.values()}
+        return counts == {self.placement.block_count}
 
     def _elect_standby(self):
         standby = self.standby

@@ -18,14 +18,16 @@ from splitserve.scheduler.assignments import AssignmentTable
 from splitserve.scheduler.batching.depth import PipelineDepth
 from splitserve.scheduler.batching.step_builder import StepBuilder
 from splitserve.scheduler.cursors import CursorTable
+from splitserve.scheduler.health.degradation import DegradationMonitor
 from splitserve.scheduler.health.estimators import HealthState
 from splitserve.scheduler.health.failure_detector import FailureDetector
 from splitserve.scheduler.health.isolation import IsolationTable
+from splitserve.scheduler.health.latency import LatencyTable
 from splitserve.scheduler.health.probes import ProbeTable
 from splitserve.scheduler.health.progress import ProgressMonitor
 from splitserve.scheduler.kv.manager import KvManager
 from splitserve.scheduler.kv.recovery import BlockRecovery
-from splitserve.scheduler.kv.repair import SCAN_INTERVAL_S, KvRepair
+from splitserve.scheduler.kv.repair import KvRepair
 from splitserve.scheduler.replicas import ReplicaTable
 from splitserve.scheduler.ring.controller import RingController
 from splitserve.scheduler.scheduler import Scheduler
@@ -37,8 +39,7 @@ from splitserve.scheduler.workers import WorkerTable
 
 logger = logging.getLogger(__name__)
 
-STATUS_INTERVAL_S = 0.1
-# After a disconnection, long enough for fresh reports, which save recomputing tokens.
+# Long enough for fresh reports, which save recomputing tokens.
 REROUTE_DELAY_S = 0.004
 STEP_FAILURE_CODES = (RejectionCode.INVALID_STEP, RejectionCode.DEVICE_ERROR)
 
@@ -59,7 +60,7 @@ class SchedulerCore:
     ) -> None:
         placement, settings = start.placement, start.settings
         topology, policy = placement.topology, settings.replication.policy
-        clock = self._clock = Clock(monotonic_s)
+        clock = self._clock = Clock(monotonic_s, settings.timeouts)
         self.counters: Counter[str] = Counter()
         self._effects: list[events.Effect] = []
         self._placement = placement
@@ -67,8 +68,8 @@ class SchedulerCore:
         self._lease_end = 0.0
         self._membership_version = 0
         self._reported_versions: tuple[int, int] | None = None
-        self._status_timer = IntervalTimer(clock, STATUS_INTERVAL_S)
-        self._scan_timer = IntervalTimer(clock, SCAN_INTERVAL_S)
+        self._status_timer = IntervalTimer(clock, clock.timeouts.heartbeat_interval_s)
+        self._scan_timer = IntervalTimer(clock, clock.timeouts.kv_scan_interval_s)
 
         recovery = self._recovery = recovery or BlockRecovery(placement, start.model_fingerprint)
         inventory = recovery.inventory
@@ -78,7 +79,10 @@ class SchedulerCore:
         self.workers = WorkerTable(self._effects)
         self.steps = StepTable()
         self.detector = FailureDetector(clock, self.steps, self._effects, settings.fixed_deadline_s)
-        self.replicas = ReplicaTable(placement, inventory, self.detector)
+        latencies = LatencyTable(clock, topology.shard_count, is_ring=bool(topology.ring))
+        # Mirrored routes must stay apart, and their first result already wins.
+        self.degradation = DegradationMonitor(clock, latencies, can_avoid=not policy.is_mirrored)
+        self.replicas = ReplicaTable(placement, inventory, self.detector, self.degradation)
         self.kv = KvManager(start, generation_offset, recovery, self.workers, self.replicas)
         self.assignments = AssignmentTable(clock, topology.group_count)
         self._isolation = IsolationTable()
@@ -113,7 +117,7 @@ class SchedulerCore:
             policy, placement.layer_ranges, inventory, self.kv.blocks, self.replicas, self.cursors
         )
         self._status = StatusBuilder(
-            self.workers, self.detector, self.replicas, self.cursors, self.ring
+            self.workers, self.detector, self.degradation, self.replicas, self.cursors, self.ring
         )
 
     def handle_event(self, event: events.Event, monotonic_s: float) -> list[events.Effect]:
@@ -166,11 +170,13 @@ class SchedulerCore:
         self.detector.handle_tick()
         self._update_health()
         self._monitor_progress()
+        self._probe_lanes()
         if self.kv.is_recovering:
             self._try_finish_recovery()
         elif self._scan_timer.restart_if_due():
             self.cursors.resume_waiters()
             self._effects += self._repair.scan_replicas()
+            self._update_degradations()
             if self.ring:
                 self.ring.record_replica_change()
         self._advance_ring()
@@ -199,6 +205,26 @@ class SchedulerCore:
         # A stalled group gets no new sequences, so only a probe can show that it has recovered.
         if self._progress.is_stalled and not has_sequences:
             self._probes.request_periodic_probes(routes)
+
+    def _update_degradations(self) -> None:
+        latency_s, sequence_count = self.detector.step_latency_s, len(self.cursors.sequences)
+        peers = self.replicas.find_alternatives()
+        if self.degradation.update_degradations(latency_s, sequence_count, peers):
+            logger.info(
+                "degraded: %s; %d avoided",
+                ", ".join(self._status.list_slow_components(only_severe=False)) or "nothing",
+                len(self.degradation.list_avoided()),
+            )
+            self._depth.discard_reduction()
+            self._update_routes()
+
+    def _probe_lanes(self) -> None:
+        if self.ring or not self.degradation.start_probes_if_due(self.cursors.router):
+            return
+        router = self.replicas.build_router(avoids_degradations=False)
+        for route in filter(None, router.preferred_routes):
+            if not router.get_penalty(route):
+                self._probes.request_probe(route)
 
     def _update_health(self) -> None:
         worker_states, link_states = self.detector.update_health_states()
@@ -299,6 +325,7 @@ class SchedulerCore:
             self.replicas.remove_worker(worker_id)
         if is_fenced or self.workers.is_connected(worker_id):
             self._avoid_worker(worker_id)
+        self.degradation.remove_worker(worker_id)
         self.workers.remove_worker(worker_id, is_fenced=is_fenced)
 
     def _avoid_worker(self, worker_id: int) -> None:
@@ -348,12 +375,14 @@ class SchedulerCore:
         if step := self.steps.match_reply(worker_id, result):
             self._scheduler.update_from_output(step, result)
             self.detector.record_result(step)
+            self.degradation.record_result(step)
             self._progress.record_progress()
             for defective_id, defect in self._output_policy.take_defects().items():
                 if (incarnation := self.workers.get_incarnation(defective_id)) is not None:
                     self._handle_defect(defective_id, incarnation, defect)
         elif probe := self._probes.pop_probe(result.step_id):
             self._progress.record_progress()
+            self.degradation.record_probe(result.step_id, probe.worker_ids)
             for sequence in self._isolation.charge_failures(probe.worker_ids, probe.sent_at):
                 self._scheduler.fail_sequence(sequence, "all of its steps fail")
         else:
@@ -385,6 +414,8 @@ class SchedulerCore:
             self._invalidate_kv()  # The worker could not tell its KV from the group's.
         if not is_expected:
             return
+        round_trip_s = self.detector.measure_round_trip(worker_id, report)
+        self.degradation.record_report(worker_id, report, round_trip_s)
         lost_steps = self.detector.handle_report(worker_id, report)
         self._depth.record_report(worker_id, report)
         self._progress.record_report(report)
@@ -397,7 +428,7 @@ class SchedulerCore:
             self._update_routes()
         if lost_steps:
             self.counters["lost_steps"] += len(lost_steps)
-            self._scheduler.abandon_steps(lost_steps)
+            self._scheduler.repeat_lost_steps(lost_steps)
             self.cursors.request_reroute(0)
             self._update_health()
         if report.defect:

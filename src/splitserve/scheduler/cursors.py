@@ -13,11 +13,14 @@ from splitserve.placement.topology import Route
 from splitserve.scheduler.batching.pipeline import Cursor, Pipeline
 from splitserve.scheduler.health.isolation import IsolationTable
 from splitserve.scheduler.kv.inventory import KvInventory
-from splitserve.scheduler.router import Router
+from splitserve.scheduler.router import DRAINING_COST, Router
 from splitserve.scheduler.sequence import Sequence
 from splitserve.scheduler.steps import StepTable
 
 REBALANCE_INTERVAL_S = 0.25  # How often a sequence tries to return to its preferred route.
+# Moves that no failure forces are spread out, because each repeats a few rows.
+MOVE_INTERVAL_S = 0.003
+MAX_MOVE_BURST = 4
 # Short prompts go first, but a prompt is overtaken for no longer than this per token.
 PREFILL_AGING_S = 0.002
 
@@ -51,6 +54,7 @@ class CursorTable:
         self._sequence_counts = [0] * len(router.preferred_routes)  # By replica index.
         self._shared_depth: float | None = None  # None if the load has changed since.
         self._reroute_at: float | None = None
+        self._next_move_at = 0.0
 
     def list_cursors(self) -> list[Cursor]:
         return [cursor for cursors in self._cursors.values() for cursor in cursors.values()]
@@ -95,7 +99,7 @@ class CursorTable:
                 pipeline.requeue_cursor(cursor)
                 is_due = self._clock.now - cursor.routed_at > REBALANCE_INTERVAL_S
                 if is_due and pipeline.route != self.router.preferred_routes[replica_index]:
-                    self._route_cursor(cursor, self.router.ignored_lag)
+                    self._rebalance_cursor(cursor)
 
     def end_isolation(self, cursor: Cursor) -> None:
         self._isolation.release_sequence(cursor.sequence)
@@ -130,7 +134,9 @@ class CursorTable:
         self._reroute_at = None
         if not any(self.router.preferred_routes) and not self.router.describe_outage():
             return  # Backups are loading. If the suspect wakes first, its steps just continue.
-        avoided = {item for item in self.pipelines if self.router.get_penalty(item.route)}
+        avoided = {
+            item for item in self.pipelines if self.router.get_penalty(item.route) > DRAINING_COST
+        }
         for cursor in self.list_cursors():
             if cursor.pipeline is None or cursor.is_prefilling or cursor.pipeline in avoided:
                 self._route_cursor(cursor)
@@ -163,6 +169,15 @@ class CursorTable:
 
     def _is_active(self, pipeline: Pipeline) -> bool:
         return bool(pipeline.cursor_count or self._steps.get_route_steps(pipeline.route))
+
+    def _rebalance_cursor(self, cursor: Cursor) -> None:
+        if self._clock.now < self._next_move_at:
+            return
+        self._route_cursor(cursor, self.router.ignored_lag)
+        has_moved = cursor.pipeline is None
+        if has_moved and not self.router.ignored_lag:
+            burst_start = self._clock.now - MAX_MOVE_BURST * MOVE_INTERVAL_S
+            self._next_move_at = max(self._next_move_at, burst_start) + MOVE_INTERVAL_S
 
     def _route_cursor(self, previous: Cursor, ignored_lag: int = 0) -> None:
         """Replace a cursor with one on its cheapest route, unless it is already on that route."""

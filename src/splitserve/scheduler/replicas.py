@@ -9,6 +9,7 @@ from splitserve.placement.layout import Placement
 from splitserve.placement.topology import ReplicaId
 from splitserve.protocol.scheduler import Health, UpdateReplica
 from splitserve.protocol.worker import Residency
+from splitserve.scheduler.health.degradation import DegradationMonitor
 from splitserve.scheduler.health.failure_detector import FailureDetector
 from splitserve.scheduler.kv.inventory import KvInventory
 from splitserve.scheduler.router import (
@@ -21,6 +22,7 @@ from splitserve.scheduler.router import (
 
 MAX_IN_SYNC_LAG_TOKENS = 512
 CAUGHT_UP_LAG_TOKENS = 16
+DEGRADED_COST = DRAINING_COST - 1  # A slow worker is better than a draining or a suspect one.
 
 
 class ReplicaState(Enum):
@@ -89,12 +91,17 @@ class ReplicaTable:
     """Holds the replicas, each with a row in `inventory`. A replica's health is its worker's."""
 
     def __init__(
-        self, placement: Placement, inventory: KvInventory, detector: FailureDetector
+        self,
+        placement: Placement,
+        inventory: KvInventory,
+        detector: FailureDetector,
+        degradation: DegradationMonitor,
     ) -> None:
         topology = self._topology = placement.topology
         self._layer_ranges = placement.layer_ranges
         self._inventory = inventory
         self._detector = detector
+        self._degradation = degradation
         self._by_worker: dict[int, dict[int, Replica]] = {}  # By worker id and shard.
         self._by_shard: list[dict[int, Replica]] = [{} for _ in range(topology.shard_count)]
 
@@ -190,19 +197,34 @@ class ReplicaTable:
         missing_count = np.maximum(held_lengths - lengths, 0).sum()
         return bool(missing_count > MAX_IN_SYNC_LAG_TOKENS + held_lengths.sum() // 100)
 
-    def build_router(self) -> Router:
+    def find_alternatives(self) -> dict[int, list[int]]:
+        """Return for each live worker the others that could take over one of its shards."""
+        alternatives: dict[int, set[int]] = {}
+        for shard in range(self._topology.shard_count):
+            replicas = self.list_live_replicas(shard)
+            ready_ids = {replica.worker_id for replica in replicas if self.can_take_over(replica)}
+            for replica in replicas:
+                if replica.has_weights:  # A download delays the worker's replies.
+                    alternatives.setdefault(replica.worker_id, set()).update(ready_ids)
+        return {worker_id: sorted(ids - {worker_id}) for worker_id, ids in alternatives.items()}
+
+    def build_router(self, *, avoids_degradations: bool = True) -> Router:
+        degraded_cost = DEGRADED_COST if avoids_degradations else 0
         stages = [
-            [self._create_candidate(replica) for replica in self.list_serving_replicas(shard)]
+            [self._create_candidate(r, degraded_cost) for r in self.list_serving_replicas(shard)]
             for shard in range(self._topology.shard_count)
         ]
-        link_costs = {
+        link_costs = dict.fromkeys(self._degradation.list_avoided_links(), float(degraded_cost))
+        link_costs |= {
             link: HEALTH_COSTS[state.health]
             for link, state in self._detector.find_unhealthy_links().items()
         }
         return ShortestPathRouter(stages, link_costs, self._topology.replication_factor)
 
-    def _create_candidate(self, replica: Replica) -> Candidate:
+    def _create_candidate(self, replica: Replica, degraded_cost: float) -> Candidate:
         cost = HEALTH_COSTS[self._detector.get_health(replica.worker_id)]
         if replica.is_draining:
             cost += DRAINING_COST
+        if self._degradation.is_avoided(replica.worker_id):
+            cost += degraded_cost
         return Candidate(replica.replica_id, replica.replica_index, cost)

@@ -123,6 +123,7 @@ class Scheduler:
 
     def restart_sequences(self, sequences: list[Sequence]) -> None:
         """Give running sequences new blocks in place of invalidated ones."""
+        self._steps.abandon_lost_steps()
         assignment_ids = [self._release_sequence(sequence) for sequence in sequences]
         for assignment_id, sequence in zip(assignment_ids, sequences, strict=True):
             self._output_policy.discard_outputs(sequence)
@@ -137,15 +138,23 @@ class Scheduler:
 
     def abandon_steps(self, steps: Iterable[ScheduledStep]) -> None:
         """Ignore the results of `steps`. Their sequences wait for the next rerouting."""
-        for step in self._steps.abandon_steps(steps):
-            self._counters["repeated_steps"] += 1
-            for chunk in step.chunks:
-                self._cursors.detach_cursor(chunk.cursor)
+        self._detach_cursors(self._steps.abandon_steps(steps))
+
+    def repeat_lost_steps(self, steps: list[ScheduledStep]) -> None:
+        """Run the rows of `steps` again after the next rerouting. The first result wins."""
+        self._detach_cursors(self._steps.mark_steps_lost(steps))
 
     def abandon_worker(self, worker_id: int) -> None:
         """Abandon the steps that cross a worker, and schedule no more on those routes."""
         self.abandon_steps(self._steps.list_worker_steps(worker_id))
+        self._steps.abandon_lost_steps()
         self._cursors.detach_worker(worker_id)
+
+    def _detach_cursors(self, steps: Iterable[ScheduledStep]) -> None:
+        for step in steps:
+            self._counters["repeated_steps"] += 1
+            for chunk in step.chunks:
+                self._cursors.detach_cursor(chunk.cursor)
 
     # The parts of `schedule`
 
@@ -155,11 +164,18 @@ class Scheduler:
         first_worker_id = pipeline.worker_ids[0]
         steps = list(self._steps.get_route_steps(pipeline.route))
         messages = [self._start_step(step) for step in filter_steps(steps, StepState.READY)]
+        for _ in range(pipeline.max_step_count - len(filter_steps(steps, *SENT_STATES))):
+            if not (chunks := pipeline.take_rerouted_batch()):
+                break
+            step = self._create_step(pipeline, chunks, epoch)
+            self._steps.move_before_unsent_steps(step)
+            steps = list(self._steps.get_route_steps(pipeline.route))
+            messages.append(self._start_step(step))
         # These count as finished: they leave room for new steps, which are chained to them.
         sources = filter_steps(steps, StepState.SCHEDULED_AHEAD)
         while True:
             if pipeline.has_rows and len(steps) - len(sources) < pipeline.max_step_count:
-                step = self._create_step(pipeline, token_budget, epoch)
+                step = self._create_step(pipeline, pipeline.take_batch(token_budget), epoch)
                 steps.append(step)
                 if sources:
                     messages.append(SendToWorker(first_worker_id, step.chain_to_sources(sources)))
@@ -190,8 +206,7 @@ class Scheduler:
             return step
         return None
 
-    def _create_step(self, pipeline: Pipeline, token_budget: int, epoch: int) -> ScheduledStep:
-        chunks = pipeline.take_batch(token_budget)
+    def _create_step(self, pipeline: Pipeline, chunks: list[Chunk], epoch: int) -> ScheduledStep:
         message = self._builder.build_step(pipeline.worker_ids, chunks, epoch)
         step = ScheduledStep(message, pipeline.route, chunks)
         self._steps.add_step(step)

@@ -7,6 +7,7 @@ from splitserve.placement.ring import MAX_STALL_S
 from splitserve.protocol.scheduler import GroupStatus, Health, ReplicaStatus
 from splitserve.protocol.session import WorkerState
 from splitserve.scheduler.cursors import CursorTable
+from splitserve.scheduler.health.degradation import Component, DegradationMonitor
 from splitserve.scheduler.health.failure_detector import FailureDetector, Link
 from splitserve.scheduler.replicas import Replica, ReplicaTable
 from splitserve.scheduler.ring.controller import RingController
@@ -19,6 +20,7 @@ class StatusBuilder:
 
     workers: WorkerTable
     detector: FailureDetector
+    degradation: DegradationMonitor
     replicas: ReplicaTable
     cursors: CursorTable
     ring: RingController | None
@@ -50,8 +52,18 @@ class StatusBuilder:
         sender, receiver = map(self.workers.get_name, link)
         return f"the link from {sender} to {receiver}"
 
+    def list_slow_components(self, *, only_severe: bool) -> list[str]:
+        descriptions = []
+        for (component, worker_ids), item in self.degradation.degradations.items():
+            if item.is_severe or not only_severe:
+                name = self.workers.get_name(worker_ids[0])
+                if component is Component.LINK:
+                    name = self.describe_link((worker_ids[0], worker_ids[1]))
+                descriptions.append(f"{name} {item.reason}")
+        return descriptions
+
     def _list_degradations(self) -> list[str]:
-        degradations = []
+        degradations = self.list_slow_components(only_severe=True)
         if rebuilding_count := self.cursors.count_rebuilding_sequences():
             degradations.append(f"the KV of {rebuilding_count} sessions is being rebuilt")
         for worker in self.workers.statistics.values():
@@ -111,4 +123,6 @@ class StatusBuilder:
             return "suspect", f"it {state.reason}"
         if self.ring and not self.ring.is_prepared(worker_id):
             return "restoring", "it is reading layers from its disk"
-        return "healthy" if all(replica.is_in_sync for replica in replicas) else "restoring", ""
+        if not all(replica.is_in_sync for replica in replicas):
+            return "restoring", ""
+        return "healthy", self.degradation.describe_worker(worker_id)

@@ -17,21 +17,26 @@ from splitserve.protocol.worker import ChainedStep, Step, StepRejected, StepResu
 from splitserve.scheduler.batching.pipeline import Chunk, PendingOutput
 from splitserve.scheduler.sequence import Output
 
+MAX_LOST_STEP_COUNT = 512
+
 
 class StepState(Enum):
     READY = auto()  # All of its input tokens are known, and it has not been sent with them.
     CHAINED = auto()  # It waits for its sources. The route's first worker may start it meanwhile.
     IN_FLIGHT = auto()  # It has a deadline, and its reply is accepted.
     SCHEDULED_AHEAD = auto()  # In flight, and the rows that follow its outputs are already queued.
+    LOST = auto()  # Its rows run again. It may only be late, so its result is still accepted.
     FINISHED = auto()
     ABANDONED = auto()
 
 
+_FINAL_STATES = (StepState.FINISHED, StepState.ABANDONED)
 _TRANSITIONS = {
     StepState.READY: (StepState.CHAINED, StepState.IN_FLIGHT, StepState.ABANDONED),
     StepState.CHAINED: (StepState.READY, StepState.ABANDONED),
-    StepState.IN_FLIGHT: (StepState.SCHEDULED_AHEAD, StepState.FINISHED, StepState.ABANDONED),
-    StepState.SCHEDULED_AHEAD: (StepState.FINISHED, StepState.ABANDONED),
+    StepState.IN_FLIGHT: (StepState.SCHEDULED_AHEAD, StepState.LOST, *_FINAL_STATES),
+    StepState.SCHEDULED_AHEAD: (StepState.LOST, *_FINAL_STATES),
+    StepState.LOST: _FINAL_STATES,
     StepState.FINISHED: (),
     StepState.ABANDONED: (),
 }
@@ -82,6 +87,9 @@ class ScheduledStep:
 
     def mark_scheduled_ahead(self) -> None:
         self._set_state(StepState.SCHEDULED_AHEAD)
+
+    def mark_lost(self) -> None:
+        self._set_state(StepState.LOST)
 
     def mark_finished(self) -> None:
         self._set_state(StepState.FINISHED)
@@ -154,11 +162,15 @@ def filter_steps(steps: Iterable[ScheduledStep], *states: StepState) -> list[Sch
 
 
 class StepTable:
-    """Holds every step that is neither finished nor abandoned, oldest first."""
+    """Holds every step that is neither finished nor abandoned, oldest first.
+
+    Lost steps are kept apart: they have no deadline, and take no room in their route's pipeline.
+    """
 
     def __init__(self) -> None:
         self._steps: dict[int, ScheduledStep] = {}
         self._steps_by_route: dict[Route, list[ScheduledStep]] = {}
+        self._lost_steps: dict[int, ScheduledStep] = {}
 
     def get_steps(self) -> Collection[ScheduledStep]:
         return self._steps.values()
@@ -175,7 +187,9 @@ class StepTable:
         Fencing a worker abandons every step that crosses it, so no reply to those matches.
         """
         step = self._steps.get(reply.step_id)
-        if step is None or step.state not in SENT_STATES:
+        if step is None and isinstance(reply, StepResult):
+            step = self._lost_steps.get(reply.step_id)
+        if step is None or step.state not in (*SENT_STATES, StepState.LOST):
             return None
         return step if step.message.epoch == reply.epoch and worker_id in step.worker_ids else None
 
@@ -183,13 +197,35 @@ class StepTable:
         self._steps[step.step_id] = step
         self._steps_by_route.setdefault(step.route, []).append(step)
 
+    def move_before_unsent_steps(self, step: ScheduledStep) -> None:
+        """Let a new step that depends on no other overtake the chained steps of its route."""
+        route_steps = self._steps_by_route[step.route]
+        route_steps.remove(step)
+        route_steps.insert(len(filter_steps(route_steps, *SENT_STATES)), step)
+
     def finish_step(self, step: ScheduledStep, result: StepResult) -> None:
         """Remove `step`, and give its tokens to the steps that are chained to it."""
         step.mark_finished()
+        if self._lost_steps.pop(step.step_id, None):
+            return
         self._remove_step(step)
         for other in self.get_route_steps(step.route):
             if step.step_id in other.sources:
                 other.apply_source_result(result)
+
+    def mark_steps_lost(self, steps: Sequence[ScheduledStep]) -> list[ScheduledStep]:
+        """Stop waiting for `steps`, abandon those that are chained to them, and return them all."""
+        for step in steps:
+            step.mark_lost()
+            self._remove_step(step)
+            self._lost_steps[step.step_id] = step
+        while len(self._lost_steps) > MAX_LOST_STEP_COUNT:
+            self._lost_steps.pop(next(iter(self._lost_steps))).mark_abandoned()
+        return [*steps, *self.abandon_steps(steps)]
+
+    def abandon_lost_steps(self) -> None:
+        while self._lost_steps:
+            self._lost_steps.popitem()[1].mark_abandoned()
 
     def abandon_steps(self, steps: Iterable[ScheduledStep]) -> list[ScheduledStep]:
         """Remove `steps` and the steps that are chained to them, and return them all."""

@@ -39,6 +39,12 @@ class PipelineDepth:
         self._wait_s = 0.0
         self._step_count = self._row_count = self._output_count = 0
 
+    def discard_reduction(self) -> None:
+        """Call it when the device whose queue has lowered the depth leaves the routes."""
+        self.value = max(self.value, self._default_value)
+        self._samples.clear()
+        self._wait_s = 0.0
+
     def record_step(self, row_count: int, output_count: int) -> None:
         self._step_count += 1
         self._row_count += row_count

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import bisect
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import NamedTuple
@@ -137,7 +138,15 @@ class Pipeline:
     def take_batch(self, token_budget: int) -> list[Chunk]:
         if self._isolated_queue:
             return [self._take_isolated_chunk(token_budget)]
-        return self._add_prefill_chunks(self._take_decode_chunks(), token_budget)
+        return self._add_prefill_chunks(self._take_decode_chunks(self._decode_queue), token_budget)
+
+    def take_rerouted_batch(self) -> list[Chunk]:
+        """Return the first rows of answers that have moved here. They depend on no other step."""
+        return self._take_decode_chunks(
+            cursor
+            for cursor in self._decode_queue
+            if cursor.scheduled_count == cursor.first_position and cursor.sequence.output_count
+        )
 
     def queue_chained_rows(
         self, step_id: int, sampled_chunks: list[Chunk], block_size: int
@@ -159,12 +168,12 @@ class Pipeline:
             del self._isolated_queue[0]
         return chunk
 
-    def _take_decode_chunks(self) -> list[Chunk]:
+    def _take_decode_chunks(self, cursors: Iterable[Cursor]) -> list[Chunk]:
         # Batches are even: steps cannot overtake, so all move at the pace of the largest.
         batch_size = max(math.ceil(self.decode_count / self.max_step_count), 1)
         chunks, row_count = [], 0
-        for cursor, source in list(islice(self._decode_queue.items(), batch_size)):
-            start = cursor.scheduled_count
+        for cursor in list(islice(cursors, batch_size)):
+            start, source = cursor.scheduled_count, self._decode_queue[cursor]
             end = start + (1 if source else cursor.pending_count)
             row_count += end - start
             if row_count > MAX_STEP_ROWS:

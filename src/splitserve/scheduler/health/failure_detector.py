@@ -20,11 +20,11 @@ from splitserve.scheduler.health.estimators import (
 )
 from splitserve.scheduler.interface import Effect, SendToWorker
 from splitserve.scheduler.steps import ScheduledStep, StepTable
-from splitserve.timeouts import DEFAULT_TIMEOUTS
 
-POLL_INTERVAL_S = DEFAULT_TIMEOUTS.heartbeat_interval_s
 URGENT_POLL_INTERVAL_S = 0.015
 POLL_RETRY_S = 0.5
+# TCP resends a lost packet at once if a later one arrives, but otherwise only after 200 ms.
+POLLS_PER_TIMEOUT = 3
 LATE_STEP_FACTOR = 1.25
 SLOW_DEVICE_FACTOR = 4
 HUNG_DEVICE_FACTOR = 20
@@ -99,19 +99,24 @@ class FailureDetector:
 
     def poll_workers(self, min_interval_s: float) -> None:
         for worker_id, worker in self._workers.items():
-            unanswered_count = len(worker.open_polls)
-            interval_s = POLL_RETRY_S * unanswered_count if unanswered_count else min_interval_s
+            interval_s = self._get_retry_interval(worker) if worker.open_polls else min_interval_s
             if self._clock.now - worker.polled_at >= interval_s:
                 self._poll_worker(worker_id)
 
     def is_expected(self, worker_id: int, report: Report) -> bool:
         return report.poll_id in self._workers[worker_id].open_polls
 
+    def measure_round_trip(self, worker_id: int, report: Report) -> float:
+        return self._clock.now - self._workers[worker_id].open_polls[report.poll_id]
+
     def handle_report(self, worker_id: int, report: Report) -> list[ScheduledStep]:
         """Apply an expected report, and return the steps that it shows to be lost."""
         now, worker = self._clock.now, self._workers[worker_id]
         polled_at = worker.open_polls[report.poll_id]
-        worker.open_polls.clear()
+        if report.headers is None:
+            worker.open_polls = {i: at for i, at in worker.open_polls.items() if i > report.poll_id}
+        else:
+            worker.open_polls.clear()  # The later polls would return the inventory again.
         self._answered_poll_at = max(self._answered_poll_at, polled_at)
         worker.change_count = report.change_count
         if report.headers is None:
@@ -181,6 +186,14 @@ class FailureDetector:
         if worker.change_count == 0:  # It is sending its inventory.
             return self._timeouts.worker_down_s
         return worker.round_trip.base_s + self._margin_s
+
+    def _get_retry_interval(self, worker: WorkerHealth) -> float:
+        unanswered_count = len(worker.open_polls)
+        if worker.change_count == 0:
+            return POLL_RETRY_S * unanswered_count
+        if unanswered_count < POLLS_PER_TIMEOUT:
+            return worker.round_trip.base_s + self._margin_s / (2 * POLLS_PER_TIMEOUT)
+        return POLL_RETRY_S * (unanswered_count - POLLS_PER_TIMEOUT + 1)
 
     def _classify_worker(self, worker: WorkerHealth) -> tuple[Health, str]:
         if self._clock.now < worker.failed_until:

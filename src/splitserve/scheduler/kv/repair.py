@@ -12,7 +12,6 @@ from splitserve.placement.replication import ReplicationPolicy
 from splitserve.placement.topology import ReplicaId
 from splitserve.protocol.worker import FetchBlocks
 from splitserve.scheduler.cursors import CursorTable
-from splitserve.scheduler.health.failure_detector import POLL_INTERVAL_S
 from splitserve.scheduler.interface import SendToWorker
 from splitserve.scheduler.kv.block_manager import BlockManager
 from splitserve.scheduler.kv.inventory import KvInventory
@@ -21,7 +20,6 @@ from splitserve.scheduler.sequence import Block
 
 logger = logging.getLogger(__name__)
 
-SCAN_INTERVAL_S = 2.5 * POLL_INTERVAL_S
 MAX_FETCH_BLOCKS = 512
 
 

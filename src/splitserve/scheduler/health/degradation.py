@@ -1,0 +1,212 @@
+"""Finds the workers and links that work, but more slowly than their alternatives.
+
+The failure detector reacts to one late step. This monitor needs about a second of samples, and
+finds what never makes a step late. See journal/gray-workers.md.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from enum import Enum, auto
+
+from splitserve.clock import Clock
+from splitserve.placement.topology import get_worker_ids
+from splitserve.protocol.worker import Report
+from splitserve.scheduler.health.avoidance import AvoidancePolicy
+from splitserve.scheduler.health.failure_detector import Link
+from splitserve.scheduler.health.latency import Excess, LatencyTable, WorkerRoute
+from splitserve.scheduler.router import Router
+from splitserve.scheduler.steps import ScheduledStep
+
+MIN_WINDOW_S = 1.5
+WINDOW_STEP_COUNT = 20
+MIN_SLOWDOWN = 1.3
+# The smallest excess that is a degradation: in seconds, and as a share of a step's latency.
+MIN_DEVICE_EXCESS_S, MIN_DEVICE_EXCESS_SHARE = 0.001, 0.04
+MIN_NETWORK_EXCESS_S, MIN_NETWORK_EXCESS_SHARE = 0.004, 0.1
+# Below these, the cause may be unequal hardware, so the cluster stays healthy.
+SEVERE_SLOWDOWN = 1.8
+SEVERE_DELAY_S = 0.012
+
+# These are in windows.
+MIN_HOLD_DOWN, MAX_HOLD_DOWN = 2, 64  # It doubles if the degradation soon returns.
+EXPIRY = 8  # Of a degradation that is no longer measured.
+PROBE_INTERVAL = 1 / 4
+IDLE_PROBE_PAUSE = 40
+LATENCY_GROWTH = 1.1  # It ends that pause.
+
+
+class Component(Enum):
+    DEVICE = auto()
+    NETWORK = auto()  # All of a worker's traffic.
+    LINK = auto()
+
+
+Subject = tuple[Component, tuple[int, ...]]  # With one worker id, or the two of a link.
+
+
+@dataclass(slots=True)
+class Degradation:
+    component: Component
+    excess: Excess  # It changes only by large amounts, so that the status stays stable.
+    hold_down: float
+    started_at: float
+    measured_at: float
+
+    @property
+    def slowdown(self) -> float:
+        return 1 + self.excess.median_s / max(self.excess.reference_s, 1e-6)
+
+    @property
+    def is_severe(self) -> bool:
+        if self.component is Component.DEVICE:
+            return self.slowdown >= SEVERE_SLOWDOWN
+        return self.excess.median_s >= SEVERE_DELAY_S
+
+    @property
+    def reason(self) -> str:
+        if self.component is Component.DEVICE:
+            return f"takes {self.slowdown:.1f} times as long for a step as its peers"
+        return f"has {1000 * self.excess.median_s:.0f} ms more network delay than its peers"
+
+
+class DegradationMonitor:
+    """Owns the list of degradations, and decides whether routes avoid them."""
+
+    def __init__(self, clock: Clock, latencies: LatencyTable, *, can_avoid: bool) -> None:
+        self.degradations: dict[Subject, Degradation] = {}
+        self._clock = clock
+        self._latencies = latencies
+        self._can_avoid = can_avoid
+        self._policy = AvoidancePolicy(clock)
+        self._ended: dict[Subject, Degradation] = {}
+        self._window_s = MIN_WINDOW_S
+        self._probed_at = -math.inf
+        self._comparison_started_at = -math.inf  # Of a busy route with an idle one.
+        self._compared_latency_s = 0.0
+
+    def list_avoided(self) -> list[Subject]:
+        return list(self.degradations) if self._can_avoid and self._policy.is_avoiding else []
+
+    def list_avoided_links(self) -> list[Link]:
+        return [(ids[0], ids[1]) for kind, ids in self.list_avoided() if kind is Component.LINK]
+
+    def is_avoided(self, worker_id: int) -> bool:
+        return any(worker_ids == (worker_id,) for _, worker_ids in self.list_avoided())
+
+    def get_slowdown(self, worker_id: int) -> float:
+        """Return the worker's time per layer relative to its peers', or 1 unless it is degraded."""
+        degradation = self.degradations.get((Component.DEVICE, (worker_id,)))
+        return degradation.slowdown if degradation else 1.0
+
+    def describe_worker(self, worker_id: int) -> str:
+        items = [item for (_, ids), item in self.degradations.items() if ids == (worker_id,)]
+        return "; ".join(f"it {item.reason}" for item in items)
+
+    def record_report(self, worker_id: int, report: Report, round_trip_s: float) -> None:
+        self._latencies.record_report(worker_id, report, round_trip_s)
+
+    def record_result(self, step: ScheduledStep) -> None:
+        position_sum = sum((end - start) * end for _, start, end, _, _ in step.chunks)
+        self._latencies.record_result(step.step_id, step.worker_ids, position_sum)
+        self._policy.record_latency(step.worker_ids, self._clock.now - step.sent_at)
+
+    def record_probe(self, step_id: int, route: WorkerRoute) -> None:
+        self._latencies.record_result(step_id, route, position_sum=None)
+
+    def remove_worker(self, worker_id: int) -> None:
+        for table in (self.degradations, self._ended):
+            for subject in [subject for subject in table if worker_id in subject[1]]:
+                del table[subject]
+
+    def update_degradations(
+        self, step_latency_s: float, sequence_count: int, peers: Mapping[int, Sequence[int]]
+    ) -> bool:
+        """Return whether the routes must change. `peers` has each worker's alternatives."""
+        previous = self._get_routing_inputs()
+        self._window_s = max(MIN_WINDOW_S, WINDOW_STEP_COUNT * step_latency_s)
+        start = self._clock.now - self._window_s
+        self._policy.update_latencies(start)
+        latency_s = min(self._policy.route_latencies_s.values(), default=step_latency_s)
+        devices, round_trips, links = self._latencies.measure_excesses(start, peers)
+        for component, excesses in ((Component.DEVICE, devices), (Component.NETWORK, round_trips)):
+            for worker_id, excess in excesses.items():
+                self._apply_excess((component, (worker_id,)), excess, latency_s)
+        for link, excess in links.items():
+            is_explained = any((Component.NETWORK, (end,)) in self.degradations for end in link)
+            if not is_explained and peers.keys() >= set(link):
+                self._apply_excess((Component.LINK, link), excess, latency_s)
+        for subject, item in list(self.degradations.items()):
+            if self._count_windows_since(item.measured_at) > EXPIRY + item.hold_down:
+                self._end_degradation(subject)
+        if self.degradations:
+            is_severe = any(item.is_severe for item in self.degradations.values())
+            self._policy.update_choice(self._window_s, sequence_count, is_severe=is_severe)
+        else:
+            self._policy.stop_avoiding()
+        return self._get_routing_inputs() != previous
+
+    def start_probes_if_due(self, router: Router) -> bool:
+        """Return whether to probe each lane now.
+
+        Probes measure the workers that run no steps: the avoided ones, and those of an idle lane.
+        """
+        if self._count_windows_since(self._probed_at) < PROBE_INTERVAL:
+            return False
+        self._probed_at = self._clock.now
+        return bool(self.degradations) or self._is_comparing_idle_route(router)
+
+    def _is_comparing_idle_route(self, router: Router) -> bool:
+        latencies_s = self._policy.route_latencies_s
+        routes = {get_worker_ids(route) for route in router.preferred_routes if route}
+        if not latencies_s or latencies_s.keys() >= routes:
+            return False
+        latency_s = max(latencies_s.values())
+        is_outdated = self._count_windows_since(self._comparison_started_at) > IDLE_PROBE_PAUSE
+        if is_outdated or latency_s > LATENCY_GROWTH * self._compared_latency_s:
+            self._comparison_started_at, self._compared_latency_s = self._clock.now, latency_s
+        self._compared_latency_s = min(self._compared_latency_s, latency_s)
+        return self._count_windows_since(self._comparison_started_at) <= 1
+
+    def _apply_excess(self, subject: Subject, excess: Excess, latency_s: float) -> None:
+        threshold_s = _compute_threshold(subject[0], excess, latency_s)
+        degradation = self.degradations.get(subject)
+        if degradation is None:
+            if excess.lower_s > threshold_s:
+                self._start_degradation(subject, excess)
+            return
+        degradation.measured_at = self._clock.now
+        is_held_down = self._count_windows_since(degradation.started_at) < degradation.hold_down
+        if excess.lower_s > MIN_SLOWDOWN * degradation.excess.median_s:
+            degradation.excess = excess
+        elif is_held_down:
+            return
+        elif excess.median_s < threshold_s / 2:
+            self._end_degradation(subject)
+        elif excess.median_s < degradation.excess.median_s / 2:
+            degradation.excess = excess
+
+    def _start_degradation(self, subject: Subject, excess: Excess) -> None:
+        now, previous = self._clock.now, self._ended.pop(subject, None)
+        hold_down: float = MIN_HOLD_DOWN
+        if previous and self._count_windows_since(previous.measured_at) < EXPIRY:
+            hold_down = min(2 * previous.hold_down, MAX_HOLD_DOWN)
+        self.degradations[subject] = Degradation(subject[0], excess, hold_down, now, now)
+        self._policy.record_degradation(excess.median_s)
+
+    def _end_degradation(self, subject: Subject) -> None:
+        self._ended[subject] = self.degradations.pop(subject)
+        self._ended[subject].measured_at = self._clock.now
+
+    def _get_routing_inputs(self) -> object:
+        return self.list_avoided(), [item.excess for item in self.degradations.values()]
+
+    def _count_windows_since(self, start: float) -> float:
+        return (self._clock.now - start) / self._window_s
+
+
+def _compute_threshold(component: Component, excess: Excess, latency_s: float) -> float:
+    if component is Component.DEVICE:
+        relative_s = (MIN_SLOWDOWN - 1) * excess.reference_s
+        return max(MIN_DEVICE_EXCESS_S, MIN_DEVICE_EXCESS_SHARE * latency_s, relative_s)
+    return max(MIN_NETWORK_EXCESS_S, MIN_NETWORK_EXCESS_SHARE * latency_s)

@@ -1,0 +1,213 @@
+"""Measures how much longer each worker and link takes for a step than its alternative does."""
+
+import statistics
+from collections import defaultdict, deque
+from collections.abc import Hashable, Mapping, Sequence
+from itertools import pairwise
+from typing import Generic, NamedTuple, TypeVar
+
+from splitserve.clock import Clock
+from splitserve.placement.routes import list_stages
+from splitserve.protocol.worker import FinishedStep, Report
+from splitserve.scheduler.health.failure_detector import Link
+
+MIN_SAMPLE_COUNT = 3
+MAX_TRACES_PER_UPDATE = 4  # For each route. This bounds the CPU time.
+# In every supported model, a row costs at least as much as attending to this many positions.
+ROW_COST_POSITIONS = 1024
+
+KeyT = TypeVar("KeyT", bound=Hashable)
+WorkerRoute = tuple[int, ...]
+
+
+class Quartiles(NamedTuple):
+    lower: float
+    median: float
+
+
+class Excess(NamedTuple):
+    """The time per step above the alternative's `reference_s`."""
+
+    lower_s: float  # Three quarters of the samples exceed it, so noise cannot raise it.
+    median_s: float
+    reference_s: float
+
+    @classmethod
+    def from_samples(cls, own_s: Quartiles, reference_s: float) -> "Excess":
+        return cls(own_s.lower - reference_s, own_s.median - reference_s, reference_s)
+
+
+class SampleWindows(Generic[KeyT]):
+    """The recent samples of several series."""
+
+    def __init__(self) -> None:
+        self._samples: defaultdict[KeyT, deque[tuple[float, float]]] = defaultdict(deque)
+
+    def add_sample(self, key: KeyT, now: float, value: float) -> None:
+        self._samples[key].append((now, value))
+
+    def compute_quartiles(self, start: float) -> dict[KeyT, Quartiles]:
+        """Discard the samples before `start`, and summarize each series that has enough left."""
+        quartiles = {}
+        for key, samples in list(self._samples.items()):
+            while samples and samples[0][0] < start:
+                samples.popleft()
+            if not samples:
+                del self._samples[key]
+            elif len(samples) >= MIN_SAMPLE_COUNT:
+                values = sorted(value for _, value in samples)
+                quartiles[key] = Quartiles(values[len(values) // 4], values[len(values) // 2])
+        return quartiles
+
+
+class Measurements(NamedTuple):
+    """A worker or link is absent if it has too few recent samples, or nothing to compare with."""
+
+    devices: dict[int, Excess]
+    round_trips: dict[int, Excess]
+    links: dict[Link, Excess]
+
+
+class _StageSample(NamedTuple):
+    report: FinishedStep
+    reported_at: float
+
+    @property
+    def finished_at(self) -> float:
+        return self.reported_at - self.report.age_us / 1e6
+
+    @property
+    def arrived_at(self) -> float:
+        return self.finished_at - (self.report.duration_us + self.report.wait_us) / 1e6
+
+
+class _Trace(NamedTuple):
+    step_id: int
+    route: WorkerRoute
+    position_sum: int | None  # Over its rows. None for a probe.
+    ended_at: float
+
+
+class _DeviceKey(NamedTuple):
+    worker_id: int
+    shards: range
+    is_probe: bool
+
+
+class _DeviceSummary(NamedTuple):
+    duration_s: Quartiles
+    row_count: float
+    cost: float  # In positions.
+
+    def bound_duration(self, other: "_DeviceSummary") -> float:
+        """Return an upper bound of this device's time for the steps of `other`."""
+        scale = max(1, other.row_count / self.row_count, other.cost / self.cost)
+        return self.duration_s.median * scale
+
+
+class LatencyTable:
+    """Joins the workers' reports of a step's stages into samples of each device and link."""
+
+    def __init__(self, clock: Clock, shard_count: int, *, is_ring: bool) -> None:
+        self._clock = clock
+        self._shard_count = shard_count
+        self._is_ring = is_ring
+        self._stages: dict[tuple[int, int], _StageSample] = {}  # By step id and stage index.
+        self._traces: deque[_Trace] = deque()  # They wait for the reports of all their stages.
+        self._durations = SampleWindows[_DeviceKey]()
+        self._row_counts = SampleWindows[_DeviceKey]()
+        self._costs = SampleWindows[_DeviceKey]()
+        self._round_trips = SampleWindows[int]()
+        self._transits = SampleWindows[Link]()
+
+    def record_report(self, worker_id: int, report: Report, round_trip_s: float) -> None:
+        if report.headers is None:
+            self._round_trips.add_sample(worker_id, self._clock.now, round_trip_s)
+        reported_at = self._clock.now - round_trip_s / 2
+        for finished in report.finished_steps:
+            key = finished.step_id, finished.stage_index
+            self._stages[key] = _StageSample(finished, reported_at)
+
+    def record_result(self, step_id: int, route: WorkerRoute, position_sum: int | None) -> None:
+        self._traces.append(_Trace(step_id, route, position_sum, self._clock.now))
+
+    def measure_excesses(self, start: float, peers: Mapping[int, Sequence[int]]) -> Measurements:
+        """Use the samples since `start`. `peers` has the workers that could replace each worker."""
+        self._apply_traces()
+        self._stages = {key: item for key, item in self._stages.items() if item.reported_at > start}
+        transits = self._transits.compute_quartiles(start)
+        return Measurements(
+            self._compare_devices(start, peers),
+            self._compare_round_trips(start, peers),
+            {link: Excess.from_samples(own_s, 0) for link, own_s in transits.items()},
+        )
+
+    def _apply_traces(self) -> None:
+        reported_before = self._clock.now - self._clock.timeouts.kv_scan_interval_s
+        trace_counts: defaultdict[WorkerRoute, int] = defaultdict(int)
+        while self._traces and self._traces[0].ended_at < reported_before:
+            trace = self._traces.popleft()
+            trace_counts[trace.route] += 1
+            if trace.position_sum is None or trace_counts[trace.route] <= MAX_TRACES_PER_UPDATE:
+                self._apply_trace(trace)
+
+    def _apply_trace(self, trace: _Trace) -> None:
+        now, samples = self._clock.now, []
+        for worker_id, shards in list_stages(trace.route):
+            if (sample := self._stages.get((trace.step_id, shards.start))) is None:
+                return
+            samples.append((worker_id, sample))
+            key = _DeviceKey(worker_id, shards, is_probe=trace.position_sum is None)
+            row_count = max(sample.report.row_count, 1)
+            cost = ROW_COST_POSITIONS * row_count + (trace.position_sum or 0)
+            self._durations.add_sample(key, now, sample.report.duration_us / 1e6)
+            self._row_counts.add_sample(key, now, row_count)
+            self._costs.add_sample(key, now, cost)
+        transits = {
+            (sender, receiver): received.arrived_at - sent.finished_at
+            for (sender, sent), (receiver, received) in pairwise(samples)
+        }
+        # A step has the same size on each of its links, so they are each other's reference.
+        for link, transit_s in transits.items():
+            if others_s := [other_s for other, other_s in transits.items() if other != link]:
+                self._transits.add_sample(link, now, transit_s - statistics.median(others_s))
+
+    def _compare_round_trips(
+        self, start: float, peers: Mapping[int, Sequence[int]]
+    ) -> dict[int, Excess]:
+        round_trips, excesses = self._round_trips.compute_quartiles(start), {}
+        for worker_id, own_s in round_trips.items():
+            peer_ids = round_trips.keys() & peers.get(worker_id, ())
+            if peers_s := [round_trips[peer_id].median for peer_id in peer_ids]:
+                excesses[worker_id] = Excess.from_samples(own_s, statistics.median_low(peers_s))
+        return excesses
+
+    def _compare_devices(
+        self, start: float, peers: Mapping[int, Sequence[int]]
+    ) -> dict[int, Excess]:
+        row_counts = self._row_counts.compute_quartiles(start)
+        costs = self._costs.compute_quartiles(start)
+        summaries = {
+            key: _DeviceSummary(duration_s, row_counts[key].median, costs[key].median)
+            for key, duration_s in self._durations.compute_quartiles(start).items()
+        }
+        excesses: dict[int, Excess] = {}
+        for key, own in summaries.items():
+            peer_ids = peers.get(key.worker_id, ())
+            peers_s = [
+                summary.bound_duration(own) * len(key.shards) / len(other.shards)
+                for other, summary in summaries.items()
+                if other.worker_id in peer_ids and self._are_comparable(key, other)
+            ]
+            if peers_s:
+                excess = Excess.from_samples(own.duration_s, statistics.median_low(peers_s))
+                # Each comparison is a lower bound.
+                excesses[key.worker_id] = max(excess, excesses.get(key.worker_id, excess))
+        return excesses
+
+    def _are_comparable(self, first: _DeviceKey, second: _DeviceKey) -> bool:
+        if first.is_probe != second.is_probe:
+            return False
+        if self._is_ring:  # Its shards are equal, except that the last one has the output head.
+            return self._shard_count not in (first.shards.stop, second.shards.stop)
+        return first.shards == second.shards

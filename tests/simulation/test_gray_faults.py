@@ -1,0 +1,68 @@
+"""A degraded worker or link is never worse than a dead worker, and the status names it."""
+
+from functools import cache
+
+import pytest
+
+from tests.simulation.gray_faults import SETTLING_S, heal_gray_faults, inject_gray_fault
+from tests.simulation.roverlake import start_full_load
+
+WORKER_ID = 2
+MEASUREMENT_S = 2
+
+
+def run_fault(fault, session_count):
+    world, users = start_full_load(seed=1, session_count=session_count)
+    inject_gray_fault(world, WORKER_ID, fault)
+    world.engine.run_for(SETTLING_S)
+    return world, users.measure_load(MEASUREMENT_S)
+
+
+@cache
+def measure_rate_without_worker(session_count):
+    return run_fault("dead", session_count)[1].min_rate
+
+
+@pytest.mark.parametrize("session_count", [1, 6, 200])
+@pytest.mark.parametrize(
+    ("fault", "expected_reason"),
+    [
+        ("slow:3", "worker-2 takes"),
+        ("delay:20:50", "worker-2 has"),
+        ("link-delay:20", "the link from worker-2 to worker-3 has"),
+    ],
+)
+def test_degraded_component_is_named_and_avoided_until_it_recovers(
+    fault, expected_reason, session_count
+):
+    world, figures = run_fault(fault, session_count)
+    assert figures.min_rate >= 0.9 * measure_rate_without_worker(session_count)
+    assert expected_reason in world.leader.core.get_status().reason
+
+    heal_gray_faults(world)
+    world.wait_until(lambda: world.leader.core.get_status().state == "healthy", "degraded", 5)
+    world.engine.run_for(1)
+    assert world.list_groups()[0].cursors.is_worker_used(WORKER_ID)
+    assert world.list_groups()[0].cursors.is_worker_used(WORKER_ID + 1)
+
+
+@pytest.mark.parametrize("fault", ["slow:1.5", "delay:5", "loss:5", "loss:20", "link-loss:10"])
+def test_mild_or_intermittent_fault_is_no_worse_than_a_dead_worker(fault):
+    assert run_fault(fault, 6)[1].min_rate >= 0.9 * measure_rate_without_worker(6)
+
+
+def test_slow_worker_keeps_its_sessions_while_the_alternative_is_slower():
+    world, figures = run_fault("slow:1.5", 200)
+    assert figures.min_rate > 1.05 * measure_rate_without_worker(200)
+    assert "1.5 times as long" in world.leader.core.get_status().workers[WORKER_ID].detail
+
+
+def test_loss_on_all_links_is_no_worse_than_a_dead_worker():
+    assert run_fault("all-loss:1", 200)[1].min_rate > measure_rate_without_worker(200)
+
+
+@pytest.mark.parametrize("session_count", [1, 200])
+def test_healthy_cluster_repeats_and_reroutes_nothing(session_count):
+    (group,) = run_fault("none", session_count)[0].list_groups()
+    assert not group.degradation.degradations
+    assert (group.counters["reroutes"], group.counters["repeated_steps"]) == (0, 0)
