@@ -177,4 +177,5 @@ def run_coordinator(
         group_command=group_command,
     )
     config.validate_against(loaded_model.config)
-    run_node(CoordinatorServer(config, loaded_model, fingerprint).run())
+    server = CoordinatorServer(config, loaded_model, fingerprint)
+    run_node(server.run(), on_terminate=server.start_shutdown)

@@ -100,8 +100,9 @@ class CoordinatorCore:
         return self._take_effects()
 
     def get_status(self) -> ClusterStatus:
-        statuses = [scheduler.status for scheduler in self.schedulers.values()]
-        return describe_cluster(self.membership, self.sessions, statuses, self._commits)
+        return describe_cluster(
+            self.membership, self.sessions, self.schedulers.values(), self._commits
+        )
 
     def _take_effects(self) -> list[events.Effect]:
         effects, self._effects = self._effects, []

@@ -31,6 +31,7 @@ from splitserve.tokenlog.election import win_election
 from splitserve.tokenlog.health import LogHealth
 from splitserve.tokenlog.orphans import OrphanCollector
 from splitserve.tokenlog.store import LeadershipLostError, LogStore, MemberHealth
+from splitserve.tokenlog.waiting import wait_for_first
 
 logger = logging.getLogger(__name__)
 
@@ -57,9 +58,11 @@ class CoordinatorServer:
             self._handle_listing,
         )
         self._pool = ShadowPool(config.group_command)
+        self._standby: Standby | None = None
         self._term: Term | None = None
         self._min_epoch = 1  # Of its next term. It exceeds the log's only after a rollback.
         self._log_health = LogHealth()
+        self._is_stopping = asyncio.Event()
 
     async def run(self) -> None:
         config = self._config
@@ -72,12 +75,13 @@ class CoordinatorServer:
                 tasks.create_task(self._probe.run())
                 tasks.create_task(self._leader_transfer.run())
                 await self._pool.start_processes(config.topology.group_count)
-                await run_with_store(
+                serving = run_with_store(
                     config.etcd_endpoints,
                     config.cluster_name,
                     config.credentials,
                     self._serve_terms,
                 )
+                await wait_for_first(serving, self._wait_for_shutdown())
         except* UserError as errors:
             raise get_first_error(errors) from None
         finally:
@@ -85,9 +89,20 @@ class CoordinatorServer:
             self._worker_endpoint.set_addresses([])
             await self._pool.close()
 
+    def start_shutdown(self) -> None:
+        """End `run`, after a handover if this coordinator is active."""
+        self._hand_over_term()
+        self._is_stopping.set()
+
+    async def _wait_for_shutdown(self) -> None:
+        await self._is_stopping.wait()
+        if self._term:  # Even an idle log confirms the term once per heartbeat.
+            await asyncio.sleep(2 * self._timeouts.heartbeat_interval_s)
+
     async def _serve_terms(self, log_store: LogStore) -> None:
         collector = OrphanCollector(log_store, self._config.name, self._config.retention_s)
         standby = Standby(log_store, self._store, self._worker_endpoint, self._probe, self._pool)
+        self._standby = standby
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._check_log(log_store))
             tasks.create_task(collector.run())
@@ -137,7 +152,7 @@ class CoordinatorServer:
 
     def _hand_over_term(self) -> None:
         if self._term:
-            self._term.end_with_error(HandoverError())
+            self._term.request_handover()
 
     def _handle_listing(self, gateway_id: int, query: ListSessions) -> None:
         if self._term:
@@ -174,6 +189,7 @@ class CoordinatorServer:
             self._config.topology.context_length,
             self._get_status(),
             self._describe_startup_problem(),
+            is_warming_up=not (self._term or (self._standby and self._standby.is_ready)),
             worker_latencies=self._probe.get_latencies(),
         )
 

@@ -1,8 +1,11 @@
 """Combines the state of a term's parts into the cluster's status."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
+from msgspec.structs import replace
+
+from splitserve.coordinator.schedulers.client import SchedulerClient
 from splitserve.membership.membership import Membership
 from splitserve.membership.replica import ReplicaState
 from splitserve.membership.status import (
@@ -10,7 +13,6 @@ from splitserve.membership.status import (
     describe_unprotected_slots,
     describe_workers,
 )
-from splitserve.protocol.scheduler import GroupStatus
 from splitserve.protocol.session import (
     ClusterStatus,
     GroupState,
@@ -39,9 +41,10 @@ COUNTER_NAMES = (
 def describe_cluster(
     membership: Membership,
     sessions: SessionManager,
-    groups: list[GroupStatus],
+    schedulers: Collection[SchedulerClient],
     commits: CommitQueue,
 ) -> ClusterStatus:
+    groups = [scheduler.status for scheduler in schedulers]
     outage = LOG_OUTAGE if commits.is_unavailable else _describe_outage(membership, sessions)
     degradations = list(describe_unprotected_slots(membership))
     counters = Counter(dict.fromkeys(COUNTER_NAMES, 0))
@@ -70,6 +73,10 @@ def describe_cluster(
             "device_overruns": sum(group.overrun_count for group in groups),
         },
     )
+    if not commits.is_unavailable and any(item.is_promotion_pending for item in schedulers):
+        # No request is refused, so a load balancer must not remove the gateways.
+        status = replace(status, state="healthy", reason=None, degraded_roles=())
+        return status.add_degradation("coordinator", "a new scheduler is contacting its workers")
     is_log_late = commits.is_stalled and not commits.is_unavailable
     return status.add_degradation("log", LOG_OUTAGE) if is_log_late else status
 

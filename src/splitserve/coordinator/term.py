@@ -30,8 +30,7 @@ logger = logging.getLogger(__name__)
 
 TAKEOVER_LOG_DELAY_S = 3.0
 MIN_LOAD_INTERVAL_S = 0.025  # Each new session needs a lookup, so those of a burst share a request.
-# Admitting all sessions of a takeover in one event would delay the heartbeat past its timeout.
-LOAD_PAGE_SIZE = 256
+LOAD_PAGE_SIZE = 64  # The workers' handshakes and the log's heartbeats run between two pages.
 
 
 class HandoverError(Exception):
@@ -57,6 +56,8 @@ class Term:
         self._config = config
         self._store = store
         self._leadership = election.leadership
+        self._writer = election.writer
+        self._is_handing_over = False
         self._gateways = gateways
         self._log_store = log_store
         self._log = TokenLog(log_store, election, self, config.retention_s, standby.follower)
@@ -138,7 +139,7 @@ class Term:
                 self._execute_effect(effect)
         except Exception as error:
             # The core may be inconsistent. The next term rebuilds it from the log and the workers.
-            self.end_with_error(error)
+            self._end_with_error(error)
 
     def start_listing(self, gateway_id: int, query: ListSessions) -> None:
         async def send_page() -> None:
@@ -155,17 +156,24 @@ class Term:
 
     def resign_if_below(self, term: int) -> None:
         if self._leadership.epoch < term:
-            self.end_with_error(StaleTermError(term))
+            self._end_with_error(StaleTermError(term))
 
-    def end_with_error(self, error: Exception) -> None:
+    def request_handover(self) -> None:
+        """Resign after the next commit, when the fewest generated tokens are lost."""
+        self._is_handing_over = True
+
+    def _end_with_error(self, error: Exception) -> None:
         if self.core is not None:
             self.core = None
+            self._writer.resign_leadership()
             self._failure.set_exception(error)
 
     # LogListener
 
     def handle_commit(self, entry_count: int, deferred_tags: Set[int]) -> None:
         self.dispatch_event(events.EntriesCommitted(entry_count, deferred_tags))
+        if self._is_handing_over:
+            self._end_with_error(HandoverError())
 
     def handle_expiry(self, tags: Sequence[int]) -> None:
         self.dispatch_event(events.SessionsExpired(tags))

@@ -282,6 +282,7 @@ class Announcement(Message):
     # If set, `status` omits its shards and workers. They are those of the connection's previous
     # announcement, except for these workers, by index.
     changed_workers: dict[int, WorkerStatus] | None = None
+    is_warming_up: bool = False  # It is a standby, and its takeover would still be slow.
     worker_latencies: dict[str, float] = {}  # By address: the mean seconds of the recent probes.
     unix_time: float = msgspec.field(default_factory=time.time)  # Only to report clock skew.
 

@@ -108,6 +108,7 @@ class ShortestPathRouter:
         self._stages = stages
         self._link_costs = link_costs
         self._replica_costs = {item.replica_id: item.cost for stage in stages for item in stage}
+        self._lag_free_routes: dict[int, Route | None] = {}  # By preferred index.
         no_lag = dict.fromkeys(self._replica_costs, 0)
         self.preferred_routes = [self.find_route(no_lag, i) for i in range(replication_factor)]
 
@@ -126,6 +127,21 @@ class ShortestPathRouter:
         computed_counts: Mapping[ReplicaId, int],
         preferred_index: int,
         failure_counts: Mapping[int, int] | None = None,
+    ) -> Route | None:
+        counts = computed_counts.values()
+        if failure_counts or max(counts, default=0) - min(counts, default=0) > FREE_LAG:
+            return self._search_route(computed_counts, preferred_index, failure_counts)
+        # A takeover routes every sequence at once, and nearly all have this case.
+        if preferred_index not in self._lag_free_routes:
+            route = self._search_route(computed_counts, preferred_index, None)
+            self._lag_free_routes[preferred_index] = route
+        return self._lag_free_routes[preferred_index]
+
+    def _search_route(
+        self,
+        computed_counts: Mapping[ReplicaId, int],
+        preferred_index: int,
+        failure_counts: Mapping[int, int] | None,
     ) -> Route | None:
         if not all(self._stages):
             return None

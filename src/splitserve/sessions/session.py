@@ -12,9 +12,10 @@ OPENING can also change to DELETED.
 import math
 from array import array
 from enum import Enum, auto
+from functools import cached_property
 from typing import Self
 
-from splitserve.protocol.session import FinishReason, SessionRequest
+from splitserve.protocol.session import FinishReason, SessionRequest, hash_request
 from splitserve.tokenlog.entries import (
     SessionDeleted,
     SessionFinished,
@@ -82,6 +83,10 @@ class Session:
     def position(self) -> int:
         """The number of generated tokens."""
         return len(self.tokens) - self.prompt_length
+
+    @cached_property
+    def request_digest(self) -> bytes:
+        return hash_request(self.request)
 
     def count_max_blocks(self, block_size: int) -> int:
         # The final token is never an input, so it needs no KV.

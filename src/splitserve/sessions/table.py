@@ -27,7 +27,6 @@ from splitserve.protocol.session import (
     SessionRequest,
     SessionSnapshot,
     SessionUpdate,
-    hash_request,
 )
 from splitserve.protocol.validation import ModelLimits, find_request_error
 from splitserve.sessions.admission.controller import AdmissionController
@@ -419,4 +418,4 @@ class SessionTable:
 
 def _is_known(command: SessionCommand, session: Session) -> TypeGuard[GetSession]:
     """Return whether the gateway has a copy of `session`, from an earlier reply."""
-    return isinstance(command, GetSession) and command.known_digest == hash_request(session.request)
+    return isinstance(command, GetSession) and command.known_digest == session.request_digest

@@ -135,7 +135,10 @@ class TokenLog:
             self._store_writer.resign_leadership()
 
     async def take_interrupted_sessions(self) -> list[StoredSession]:
-        """Return the unfinished sessions that the follower had. Call it before any load."""
+        """Return the unfinished sessions that the follower had. Call it before any load.
+
+        The one that has waited longest for a token comes first.
+        """
         await self._is_recovered.wait()
         sessions, self._interrupted_sessions = self._interrupted_sessions, []
         return sessions
@@ -271,7 +274,7 @@ class TokenLog:
             await asyncio.sleep(0)
         tags = self._writer.finish_replay()
         if follower := self._get_valid_follower():
-            self._adopt_sessions(follower, tags)
+            self._adopt_sessions(follower)
         logger.info(
             "replayed %d batch records with %d sessions; the follower had %d and %d",
             len(keys),
@@ -285,7 +288,8 @@ class TokenLog:
         follower = self._follower
         return follower if follower and follower.is_same_history(self._leader) else None
 
-    def _adopt_sessions(self, follower: LogFollower, tags: set[int]) -> None:
+    def _adopt_sessions(self, follower: LogFollower) -> None:
+        tags = (segment.tag for segment in self._writer.tail.list_segments())
         for session in follower.complete_sessions(self._writer.tail.copy_segments(tags)):
             # A later batch record would have recorded the session's removal.
             self._catalog.record_lookup(session.index.tag, copy.copy(session.index))

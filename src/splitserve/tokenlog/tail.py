@@ -76,7 +76,7 @@ class LogTail:
         self.frozen, self._recent = self._recent, SegmentMap()
 
     def list_segments(self) -> list[Segment]:
-        """A session's later segment comes after its earlier one."""
+        """Return them in the order of their last tokens."""
         self._group_rows()
         return [*self.frozen.values(), *self._recent.values()]
 
@@ -109,12 +109,13 @@ class LogTail:
             is_run_end = (tags[1:] != tags[:-1]) | (np.diff(positions) != 1)
             starts = [0, *(np.flatnonzero(is_run_end) + 1).tolist()]
             ends = [*starts[1:], len(rows)]
-            for tag, position, start, end in zip(
-                tags[starts].tolist(), positions[starts].tolist(), starts, ends, strict=True
-            ):
+            last_rows = order[np.array(ends) - 1].tolist()
+            columns = last_rows, tags[starts].tolist(), positions[starts].tolist(), starts, ends
+            for _, tag, position, start, end in sorted(zip(*columns, strict=True)):
                 segment = Segment(tag, position - 1, token_ids[start:end])
                 if tag in self._ungrouped_logprobs:
                     segment.logprobs = bytes(self._ungrouped_logprobs.pop(tag))
                 self._recent[tag].merge_segment(segment)
+                self._recent[tag] = self._recent.pop(tag)
         while self._removed_tags:
             self._recent.pop(self._removed_tags.pop(), None)

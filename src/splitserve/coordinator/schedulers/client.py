@@ -50,6 +50,13 @@ class SchedulerClient:
         if shadow and shadow.is_ready:
             self._timeout_s = clock.timeouts.process_silence_s
 
+    @property
+    def is_promotion_pending(self) -> bool:
+        """Whether it has just started from a shadow, and so is about to serve."""
+        is_new = self._clock.now < self._start_times[-1] + self._clock.timeouts.shadowed_scheduler_s
+        is_shadowed = self._shadow is not None and self._shadow.is_ready
+        return is_new and is_shadowed and not self._has_adopted
+
     def has_timed_out(self, successor: ShadowClient | None) -> bool:
         is_shadowed = self._has_adopted and successor is not None and successor.is_ready
         timeout_s = self._clock.timeouts.shadowed_scheduler_s if is_shadowed else self._timeout_s

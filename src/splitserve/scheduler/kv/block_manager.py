@@ -107,7 +107,7 @@ class BlockManager:
         elif sequence.blocks[-1].tokens:
             sequence.blocks[-1].tokens.append(sequence.tokens[-1])
         else:
-            self._label_block(sequence.blocks[-1], sequence, len(sequence.blocks) - 1)
+            self._label_block(sequence.blocks[-1], sequence)
         if token_count == capacity < sequence.max_length - 1:
             self._append_block(sequence)  # A chained step needs it before its token is known.
 
@@ -198,12 +198,11 @@ class BlockManager:
         depth = (len(sequence.tokens) - 1) // self._block_size
         tokens = sequence.tokens[depth * self._block_size :]
         for block in reversed(self._blocks_by_tag.get(sequence.tag, ())):
-            if block.tokens != tokens or block.reference_count:
+            if block.depth != depth or block.tokens != tokens or block.reference_count:
                 continue
             chain = block.list_chain()
-            is_valid = len(chain) == depth + 1 and all(item.lookup_key for item in chain)
-            is_valid = is_valid and self._excess_blocks.keys().isdisjoint(chain)
-            if is_valid and block.header.content_digest == self._hash_content(sequence, chain[:-1]):
+            is_usable = all(b.lookup_key and b.header.block < self.block_limit for b in chain)
+            if is_usable and self._has_content_of(block, sequence):
                 return PrefixMatch(chain, None, len(sequence.tokens) - 1)
         return None
 
@@ -217,13 +216,14 @@ class BlockManager:
         for tagged_block in reversed(self._blocks_by_tag.get(sequence.tag, ())):
             if not self._can_label(tagged_block):
                 continue
-            chain = tagged_block.list_chain()
-            if tagged_block.header.content_digest != self._hash_content(sequence, chain[:-1]):
+            if not self._has_content_of(tagged_block, sequence):
                 foreign_blocks.append(tagged_block)
                 continue
-            while chain and self._can_label(block := chain.pop()):
-                if len(block.tokens) < len(sequence.tokens) - len(chain) * self._block_size:
-                    self._label_block(block, sequence, len(chain))
+            block: Block | None = tagged_block
+            while block and self._can_label(block):
+                if len(block.tokens) < len(sequence.tokens) - block.depth * self._block_size:
+                    self._label_block(block, sequence)
+                block = block.parent
         if foreign_blocks:
             logger.warning(
                 "erasing %d KV blocks with tag %d and another content digest",
@@ -231,6 +231,13 @@ class BlockManager:
                 sequence.tag,
             )
             self.invalidate_blocks(foreign_blocks)
+
+    def _has_content_of(self, block: Block, sequence: Sequence) -> bool:
+        if not block.inputs_digest or block.inputs_digest != sequence.inputs_digest:
+            if block.header.content_digest != self._hash_content(sequence, block.list_chain()[:-1]):
+                return False
+            block.inputs_digest = sequence.inputs_digest
+        return True
 
     def _can_label(self, block: Block) -> bool:
         """Otherwise the block's ancestors have all their tokens too."""
@@ -242,6 +249,8 @@ class BlockManager:
         return hash_content(sequence.inputs_digest, ancestors)
 
     def _list_shareable_blocks(self, match: PrefixMatch) -> list[Block]:
+        if not self._excess_blocks:
+            return match.shared_blocks
         return list(takewhile(lambda block: block not in self._excess_blocks, match.shared_blocks))
 
     def _append_block(self, sequence: Sequence) -> None:
@@ -260,12 +269,12 @@ class BlockManager:
         self._inventory.reset_block(header.block, header.generation)
         block = self._create_block(header, parent)
         block.reference_count = 1
-        self._label_block(block, sequence, len(sequence.blocks))
+        self._label_block(block, sequence)
         self._reserved_count -= 1
         sequence.blocks.append(block)
 
     def _create_block(self, header: BlockHeader, parent: Block | None) -> Block:
-        block = Block(header, parent)
+        block = Block(header, parent, depth=parent.depth + 1 if parent else 0)
         if header.block >= self.block_limit:
             self._excess_blocks[block] = None
         self._blocks_by_index[header.block] = self._blocks_by_generation[header.generation] = block
@@ -274,9 +283,10 @@ class BlockManager:
             parent.child_count += 1
         return block
 
-    def _label_block(self, block: Block, sequence: Sequence, depth: int) -> None:
+    def _label_block(self, block: Block, sequence: Sequence) -> None:
+        start = block.depth * self._block_size
         is_new = not block.tokens  # An invalidated block must stay out of the index.
-        block.tokens = sequence.tokens[depth * self._block_size : (depth + 1) * self._block_size]
+        block.tokens = sequence.tokens[start : start + self._block_size]
         if is_new and block.tokens:  # An adopted block can be ahead of the log.
             self.index.add_block(block, sequence.cache_scope)
 
