@@ -88,6 +88,7 @@ class ShardMover:
     def update_route(self, views: Mapping[int, WorkerView]) -> None:
         """Advance towards the best route through the workers of `views`, given in ring order."""
         self._views = views
+        self._forget_evicted_shards()
         self._choose_offers()
         if not self._offers:
             self.route = self._target = None
@@ -235,6 +236,13 @@ class ShardMover:
 
     def _is_served_by(self, limit: Availability) -> bool:
         return all(self._can_serve(owner, shard, limit) for shard, owner in enumerate(self._owners))
+
+    def _forget_evicted_shards(self) -> None:
+        """A worker that is down stays the owner, because it may reconnect with its shards."""
+        for shard, owner in enumerate(self._owners):
+            view = self._views.get(owner)
+            if view and view.availability < Availability.DOWN and shard not in view.loaded:
+                self._owners[shard] = NO_WORKER
 
     def _advance_owners(self) -> None:
         for shard, worker_id in enumerate(self._target or ()):
