@@ -34,6 +34,15 @@ groups:
         annotations:
           summary: One more failure of a {{ $labels.role }} node may pause sessions.
 
+      - alert: SplitserveNodeUnhealthy
+        expr: |
+          max by (job, node, state) (splitserve:node_state{
+            state=~"down|refused|slow|unreachable|lagging|damaged|disk_error"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is {{ $labels.state }}. `splitserve status` has the remedy."
+
       - alert: SplitserveCopyLagging
         expr: max by (job, worker) (splitserve:replication_lag_tokens) > 512
         for: 10m

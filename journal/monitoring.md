@@ -26,3 +26,20 @@ longer than the KV. It has no estimate, because workers do not report download p
 - The chat first marked only stalls. A frozen worker often caused no gap above 100 ms, so nothing showed
   where the answer had crossed the failure. It now marks the failure too.
 - With its output piped, `status --watch` printed the estimate twice per second. It now waits 3 s.
+
+## Nodes of every role
+
+**Problem.** The status said "1 of 2 coordinators answer", was `healthy` with a dead gateway, showed every
+worker as down after an election, and lost its events with the gateway.
+
+| Option for gateways and their history | Assessment |
+|---|---|
+| Gateways probe each other | Each would need the others' addresses and a key. Not built |
+| A file per gateway, or records in the token log | A gateway would need a disk, or an idle log would be written to. Neither has the events of the downtime. Not built |
+| Gateways report to every coordinator, which keeps the reports in memory | Chosen. No configuration, and the history is lost only if all coordinators and gateways stop at once |
+
+`slow` does not make the cluster `degraded` for a gateway or a coordinator, because no redundancy is lost.
+
+A screenshot found what the browser test had missed: the chat box scrolled to its end, but a long banner moved
+that end below the window. Only the cluster's column scrolls now. The first terminal table had the remedies
+in a column, which truncated the nodes' names at 80 characters, so they are lines below it.

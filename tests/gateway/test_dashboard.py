@@ -89,6 +89,8 @@ async def test_view_follows_the_answer_through_a_banner_until_the_user_scrolls_u
         harness.log.position_limit = 300
         await expect(chat_status).to_contain_text("300 tokens")
         assert await messages.evaluate(DISTANCE_FROM_END) <= 1
+        await page.set_viewport_size({"width": 1400, "height": 600})
+        await expect(page.locator("#send")).to_be_in_viewport()
         await messages.evaluate(
             "list => new Promise(resolve => { list.onscroll = resolve; list.scrollTop = 0; })"
         )

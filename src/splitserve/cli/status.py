@@ -95,7 +95,10 @@ def _print_event(console: Console, unix_time: float, severity: str, message: str
 
 def _build_report(status: dict[str, Any], activity: dict[str, Any]) -> Group:
     tables = [_build_summary(status, activity), _build_node_table(status)]
-    return Group(*tables, _build_worker_table(status)) if status["workers"] else Group(*tables)
+    if status["workers"]:
+        tables.append(_build_worker_table(status))
+    details = [f"{node['name']}: {node['detail']}" for node in status["nodes"] if node["detail"]]
+    return Group(*tables, *details)
 
 
 def _format_state(state: str) -> Text:
@@ -129,17 +132,17 @@ def _build_summary(status: dict[str, Any], activity: dict[str, Any]) -> Table:
 
 
 def _build_node_table(status: dict[str, Any]) -> Table:
-    columns = ("Role", "Node", "Address", "State", "Version", "Detail")
+    columns = ("Role", "Node", "Address", "State", "Version")
     table = Table(*columns, box=box.SIMPLE_HEAD, collapse_padding=True)
     for node in status["nodes"]:
         if node["role"] != "worker":
             cells = node["name"], node["address"], _format_state(node["state"])
-            table.add_row(node["role"], *cells, node["version"], node["detail"])
+            table.add_row(node["role"], *cells, node["version"])
     return table
 
 
 def _build_worker_table(status: dict[str, Any]) -> Table:
-    columns = ("Group", "Layers", "Worker", "Address", "State", "KV lag", "Version", "Detail")
+    columns = ("Group", "Layers", "Worker", "Address", "State", "KV lag", "Version")
     caption = None if status["coordinator"] else "Last known values"
     table = Table(*columns, box=box.SIMPLE_HEAD, caption=caption, collapse_padding=True)
     nodes = {node["name"]: node for node in status["nodes"] if node["role"] == "worker"}
@@ -172,4 +175,4 @@ def _describe_layers(shards: list[dict[str, Any]]) -> dict[tuple[int, str], str]
 
 def _format_worker(worker: dict[str, Any]) -> list[str | Text]:
     cells = [worker["name"], worker["address"], _format_state(worker["state"])]
-    return [*cells, str(worker["lag_tokens"]), worker["version"], worker["detail"]]
+    return [*cells, str(worker["lag_tokens"]), worker["version"]]

@@ -11,8 +11,10 @@ export function renderNodes({ nodes, coordinator }) {
   setChildren("nodes", ...cards);
 }
 
-export function listProblems({ nodes, clock_skew: clockSkew }) {
-  const problems = nodes.filter((node) => node.detail).map((node) => `${node.name}: ${node.detail}`);
+export function listProblems({ nodes, reason, clock_skew: clockSkew }) {
+  const problems = nodes
+    .filter((node) => node.detail && !reason?.includes(node.detail))
+    .map((node) => `${node.name}: ${node.detail}`);
   const omitted = problems.splice(MAX_PROBLEM_COUNT);
   if (omitted.length) problems.push(`and ${omitted.length} more`);
   return clockSkew ? [...problems, clockSkew] : problems;

@@ -14,7 +14,7 @@ export function renderShards({ shards, workers }, restorations) {
     groups.set(shard.group, [...(groups.get(shard.group) ?? []), createShard(shard, copies)]);
   }
   const rows = [...groups].map(([index, columns]) => createRow(`Group ${index}`, columns));
-  if (unassigned.size) rows.push(createRow("Without a shard", unassigned.values()));
+  if (unassigned.size) rows.push(createRow("Running no layers", unassigned.values()));
   setChildren("shards", ...rows.flat());
 }
 
@@ -38,11 +38,13 @@ function createRow(title, columns) {
 
 function createShard({ index, layers, backups }, copies) {
   const range = formatLayers(layers);
-  const label = backups ? `Layers ${range}` : `Shard ${index}: layers ${range}`;
+  const label = backups
+    ? `${range.includes("–") ? "Layers" : "Layer"} ${range}`
+    : `Shard ${index}: layers ${range}`;
   const title = createElement("small", {}, label);
   const notes = (backups ?? []).map((backup) => {
-    const text = `Backup of ${formatLayers(backup.layers)}: ${backup.names.join(", ") || "none"}`;
-    return createElement("small", {}, text);
+    const names = createElement("span", {}, backup.names.join(", ") || "none");
+    return createElement("small", {}, `Backup ${formatLayers(backup.layers)}: `, names);
   });
   if (!copies.length) copies.push(createElement("div", { class: "worker down" }, "no worker"));
   return createElement("div", { class: "shard" }, title, ...copies, ...notes);
