@@ -49,8 +49,6 @@ from splitserve.tokenlog.entries import EpochAdvanced
 
 logger = logging.getLogger(__name__)
 
-RECONCILE_INTERVAL_S = 0.1
-
 
 class CoordinatorCore:
     """Routes each event to the part that owns its state, and collects their effects."""
@@ -66,12 +64,12 @@ class CoordinatorCore:
         shadows: Mapping[int, ShadowClient] = MappingProxyType({}),
     ) -> None:
         """`shadows` is a live view, by group index. `StartScheduler` removes the group's item."""
-        clock = self._clock = Clock(monotonic_s)
+        clock = self._clock = Clock(monotonic_s, settings.timeouts)
         commits = self._commits = CommitQueue(clock)
         self._vocab_size = vocab_size
         self._settings = settings
         self._shadows = shadows
-        self._reconcile_timer = IntervalTimer(clock, RECONCILE_INTERVAL_S)
+        self._reconcile_timer = IntervalTimer(clock, clock.timeouts.heartbeat_interval_s)
         self._effects: list[events.Effect] = []
         self._outbox = CommandOutbox()
         self._change_replies: dict[int, SendToGateway] = {}  # By the epoch that they wait for.

@@ -60,7 +60,14 @@ class Term:
         self._is_handing_over = False
         self._gateways = gateways
         self._log_store = log_store
-        self._log = TokenLog(log_store, election, self, config.retention_s, standby.follower)
+        self._log = TokenLog(
+            log_store,
+            election,
+            self,
+            config.retention_s,
+            standby.follower,
+            config.settings.timeouts,
+        )
         self._worker_problems: dict[str, str] = {}
         self._standby = standby
         self._endpoint = standby.endpoint

@@ -10,6 +10,7 @@ import secrets
 import time
 from collections.abc import Sequence
 
+from splitserve.clock import Clock
 from splitserve.tokenlog.etcd.client import STATUS_TIMEOUT_S, EtcdClient, EtcdError
 from splitserve.tokenlog.etcd.messages import (
     Request,
@@ -56,15 +57,16 @@ async def wait_for_vacancy(
     watched_keys = keys.term, keys.heartbeat, keys.leader, SEAL_KEY
     poll_interval_s = min(max(min_duration_s / 10, POLL_INTERVAL_S), MAX_POLL_INTERVAL_S)
     last_observation = None
-    last_poll_time = unchanged_s = 0.0
+    unchanged_s = 0.0
+    clock = Clock(time.monotonic(), max_advance_s=poll_interval_s + MAX_COUNTED_DELAY_S)
     while True:
         response = await _send_transaction(client, build_read_request(*watched_keys))
-        now = time.monotonic()
+        elapsed_s = clock.advance_to(time.monotonic())
         term, heartbeat, leader, seal = items = response.get_first_items()
         # A new Raft term means that etcd had no leader for a while, so it restarts the timeout.
         observation = items, response.header.raft_term
         if observation == last_observation:
-            unchanged_s += min(now - last_poll_time, poll_interval_s + MAX_COUNTED_DELAY_S)
+            unchanged_s += elapsed_s
         else:
             unchanged_s = 0.0
         has_leader = bool(heartbeat if term else leader)
@@ -72,7 +74,7 @@ async def wait_for_vacancy(
         # A damaged member can return old records, and would let a candidate depose a live leader.
         if is_vacant and not seal and items == await read_current_keys(client, *watched_keys):
             return term.mod_revision if term else 0
-        last_observation, last_poll_time = observation, now
+        last_observation = observation
         await asyncio.sleep(poll_interval_s)
 
 
