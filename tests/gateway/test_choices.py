@@ -1,7 +1,5 @@
 """Completions with `n` above 1."""
 
-import json
-
 import openai
 import pytest
 
@@ -9,21 +7,8 @@ from splitserve.client import AsyncClient, GatewayError
 from splitserve.protocol.session import OpenSession, Refused
 from tests.gateway.fake_coordinator import compute_tokens
 from tests.gateway.harness import SEED, read_error
+from tests.gateway.helpers import read_event, read_events
 from tests.helpers import wait_until
-
-
-async def read_event(response):
-    """Return the event id and the chunk, or None after `[DONE]`."""
-    event = (await response.content.readuntil(b"\n\n")).decode()
-    fields = dict(line.split(": ", 1) for line in event.strip().split("\n"))
-    return None if fields["data"] == "[DONE]" else (fields["id"], json.loads(fields["data"]))
-
-
-async def read_events(response):
-    events = []
-    while event := await read_event(response):
-        events.append(event)
-    return events
 
 
 def join_choices(chunks):

@@ -1,7 +1,6 @@
 """`splitserve.client`, and the commands built on it."""
 
 import asyncio
-import contextlib
 import json
 import re
 import signal
@@ -15,27 +14,8 @@ from splitserve.protocol.session import ChangeWorker
 from splitserve.timeouts import Timeouts
 from tests.gateway.fake_coordinator import compute_tokens
 from tests.gateway.harness import SEED
+from tests.gateway.helpers import run_command, start_command
 from tests.helpers import TIMEOUT_S, wait_until
-
-
-@contextlib.asynccontextmanager
-async def start_command(*arguments):
-    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
-    command = [sys.executable, "-m", "splitserve", *map(str, arguments)]
-    process = await asyncio.create_subprocess_exec(*command, **pipes)
-    try:
-        yield process
-    finally:
-        if process.returncode is None:
-            process.kill()
-        await process.wait()
-
-
-async def run_command(*arguments, input_text="", expected_code=0):
-    async with start_command(*arguments) as process:
-        output, errors = await process.communicate(input_text.encode())
-    assert process.returncode == expected_code and b"Traceback" not in errors, errors.decode()
-    return (errors if expected_code else output).decode()
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGINT])

@@ -3,9 +3,9 @@
 import pytest
 
 from splitserve.model.tokenizer import load_tokenizer
-from tests.gateway.test_choices import read_events
+from tests.gateway.helpers import read_events
 from tests.model.checkpoints import update_json
-from tests.model.test_tokenizer import write_tokenizer
+from tests.model.helpers import write_tokenizer
 
 BODY = {"messages": [{"role": "user", "content": "hi"}], "max_tokens": 2, "return_token_ids": True}
 

@@ -12,7 +12,7 @@ from splitserve.gateway.monitoring.recovery import LagHistory, Restoration, desc
 from splitserve.protocol.nodes import VERSION, NodeReport, NodeStatus
 from splitserve.timeouts import Timeouts
 from tests.gateway.harness import fetch_metrics
-from tests.gateway.test_client import run_command, start_command
+from tests.gateway.helpers import run_command, start_command
 from tests.helpers import TIMEOUT_S, wait_until
 
 ALERT_RULES_FILE = Path(__file__).parents[2] / "deploy" / "alerts.yml"

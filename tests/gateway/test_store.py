@@ -11,7 +11,7 @@ from splitserve.gateway.sessions.ids import parse_completion_id
 from splitserve.protocol.session import DeleteSession
 from tests.gateway.fake_coordinator import compute_tokens
 from tests.gateway.harness import SEED, TOKEN_COUNT, read_error
-from tests.gateway.test_choices import read_event
+from tests.gateway.helpers import read_event
 from tests.helpers import wait_until
 
 MESSAGES = [{"role": "user", "content": "hello"}]

@@ -6,7 +6,7 @@ import pytest
 from splitserve.client import AsyncClient
 from splitserve.gateway.sessions.metadata import get_prompt_ids
 from tests.gateway.harness import read_error
-from tests.gateway.test_choices import read_events
+from tests.gateway.helpers import read_events
 from tests.model import tool_formats
 from tests.model.tool_formats import ANSWERS, CALLS, RESPONSE_TOOLS, TOOLS
 

@@ -1,16 +1,12 @@
 """Chat prompts, compared with the token ids that transformers recorded."""
 
-import json
-
 import gguf
 import pytest
 
 from splitserve.model.tokenizer import load_tokenizer
-from tests.model.chat_formats import CONVERSATIONS, FORMATS, PROMPTS_PATH, VOCAB_SIZE, write_format
+from tests.model.chat_formats import CONVERSATIONS, FORMATS, VOCAB_SIZE, write_format
 from tests.model.gguf_files import convert_vocabulary, write_gguf
-from tests.model.test_gguf_tokenizer import MODEL_METADATA
-
-EXPECTED_PROMPTS = dict(map(json.loads, PROMPTS_PATH.read_text().splitlines()))
+from tests.model.helpers import EXPECTED_PROMPTS, MODEL_METADATA
 
 
 def write_gguf_format(directory, chat_format):

@@ -10,8 +10,7 @@ from splitserve.model.loader import load_model
 from splitserve.model.tokenizer import load_tokenizer
 from tests.model.chat_formats import CONVERSATIONS, FORMATS, VOCAB_SIZE, write_format
 from tests.model.checkpoints import write_checkpoint
-from tests.model.test_chat_formats import EXPECTED_PROMPTS
-from tests.model.test_loader import compute_logits
+from tests.model.helpers import EXPECTED_PROMPTS, compute_logits
 
 
 def write_model(directory, name):

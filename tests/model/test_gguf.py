@@ -24,8 +24,8 @@ from tests.model.gguf_files import (
     convert_checkpoint,
     write_gguf,
 )
+from tests.model.helpers import list_blobs
 from tests.model.pipeline import Pipeline
-from tests.model.test_loader import list_blobs
 
 
 @pytest.fixture(scope="module")

@@ -17,18 +17,8 @@ from splitserve.model.pre_tokenizers import PRE_TOKENIZERS
 from splitserve.model.tokenizer import load_tokenizer
 from splitserve.model.vocabulary import BYTE_LEVEL, build_synthetic_vocabulary
 from tests.model.gguf_files import convert_tokenizer, convert_vocabulary, write_gguf
-from tests.model.test_tokenizer import END_ID, START_ID, decode_tokens
-from tests.model.test_transformers_agreement import CHATS
+from tests.model.helpers import CHATS, END_ID, MODEL_METADATA, START_ID, decode_tokens
 
-MODEL_METADATA = {
-    "general.architecture": "llama",
-    "llama.block_count": 1,
-    "llama.context_length": 512,
-    "llama.embedding_length": 32,
-    "llama.feed_forward_length": 32,
-    "llama.attention.head_count": 1,
-    "llama.attention.layer_norm_rms_epsilon": 1e-5,
-}
 BYTE_LEVEL_METADATA = convert_vocabulary(build_synthetic_vocabulary(290), vocab_size=300)
 # As in the models' `tokenizer.json`.
 LLAMA3_PATTERN = (

@@ -22,12 +22,7 @@ from tests.model.checkpoints import (
     write_checkpoint,
     write_safetensors,
 )
-from tests.model.pipeline import Pipeline
-
-
-def list_blobs(model):
-    shard = model.build_shard(range(model.config.layer_count), block_count=1)
-    return [blob for buffer in shard.buffers for blob in buffer.blobs]
+from tests.model.helpers import compute_logits, list_blobs
 
 
 def flip_last_bit(path):
@@ -76,10 +71,6 @@ def test_unsupported_or_inconsistent_setting_is_named(tmp_path, settings, messag
 )
 def test_sliding_window_limits_the_context(tmp_path, settings, expected):
     assert load_model(write_checkpoint(tmp_path, **settings)).config.context_length == expected
-
-
-def compute_logits(model):
-    return Pipeline(model).compute_logits([1, 2, 3], [2]).tolist()
 
 
 def test_trained_head_overrides_a_config_that_says_tied(tmp_path):

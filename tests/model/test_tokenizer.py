@@ -10,22 +10,10 @@ from splitserve.model.pre_tokenizers import LLAMA3_PATTERN
 from splitserve.model.tokenizer import TextDecoder, load_tokenizer
 from splitserve.model.vocabulary import build_synthetic_vocabulary
 from tests.model.chat_formats import define_byte_level
-from tests.model.checkpoints import BASE_SETTINGS, update_json
+from tests.model.checkpoints import update_json
+from tests.model.helpers import END_ID, START_ID, decode_tokens, write_tokenizer
 
-START_ID, END_ID = 256, 257
 seeded = settings(derandomize=True, deadline=None, database=None, max_examples=300)
-
-
-def decode_tokens(decoder, token_ids):
-    return "".join(map(decoder.push_token, token_ids)) + decoder.flush_text()
-
-
-def write_tokenizer(directory, definition=None, **tokenizer_settings):
-    """Write a model directory without weights."""
-    update_json(directory / "config.json", **BASE_SETTINGS)
-    update_json(directory / "tokenizer.json", **(definition or build_synthetic_vocabulary(290)))
-    update_json(directory / "tokenizer_config.json", **tokenizer_settings)
-    return str(directory)
 
 
 @seeded

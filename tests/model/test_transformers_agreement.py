@@ -1,6 +1,5 @@
 """Comparison with outputs of Hugging Face transformers, recorded by `generate_fixtures.py`."""
 
-import json
 import socket
 
 import huggingface_hub
@@ -12,14 +11,11 @@ from splitserve.model.reference import Reference
 from splitserve.model.tokenizer import load_tokenizer
 from tests.model import checkpoints
 from tests.model.gguf_files import convert_checkpoint, write_gguf
+from tests.model.helpers import CHATS
 from tests.model.pipeline import Pipeline
 
 # The largest difference, relative to the logits' standard deviation. The KV cache is float16.
 TOLERANCE = 0.01
-CHATS = [
-    json.loads(line)
-    for line in (checkpoints.FIXTURE_DIRECTORY / "chats.jsonl").read_text().splitlines()
-]
 
 
 def assert_logits_match(name, logits):

@@ -13,7 +13,7 @@ from splitserve.scheduler.kv.identity import GenerationCounter
 from splitserve.scheduler.sequence import Sequence
 from splitserve.scheduler.shadow import ShadowCore
 from tests.scheduler.harness import create_report
-from tests.scheduler.test_block_manager import BLOCK_SIZE, allocate_headers, create_sequence
+from tests.scheduler.helpers import BLOCK_SIZE, allocate_headers, create_sequence
 
 INCARNATION = 7
 ATTACHMENT = AttachScheduler(5, INCARNATION, "pool")
