@@ -120,6 +120,11 @@ class Timeouts:
         return 4 * self.eviction_s
 
     @property
+    def permanent_loss_s(self) -> float:
+        """Until the workers of a ring with a vacant slot copy layers to protect each other."""
+        return 4 * self.eviction_s
+
+    @property
     def progress_s(self) -> float:
         """Until a spare replaces a live replica that neither loads a blob nor is healthy."""
         return 4 * self.eviction_s

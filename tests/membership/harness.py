@@ -107,7 +107,7 @@ class Cluster:
         return self.membership.change_worker(ChangeWorker(0, action, name, address))
 
     def get_member_ids(self):
-        return {replica.worker.worker_id for replica in self.membership.list_replicas()}
+        return {member.worker.worker_id for member in self.membership.list_members()}
 
     def get_stored_record(self):
         return decode_cluster_record(self.stored_state)

@@ -23,7 +23,7 @@ def evict_busy_workers(seed):
     for _ in range(10):
         world.engine.run_for(world.rng.uniform(0.1, 0.4))
         worker = world.rng.choice([w for w in membership.workers.values() if w.record.is_member])
-        membership._evict_replica(membership.find_replica(worker), "the test chose it")
+        membership._evict_member(membership.find_member(worker), "the test chose it")
         world.leader.core._route_membership_effects()
         world.leader.dispatch_event(Tick())
     world.check_recovery()

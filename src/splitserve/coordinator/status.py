@@ -6,8 +6,8 @@ from collections.abc import Collection, Iterator
 from msgspec.structs import replace
 
 from splitserve.coordinator.schedulers.client import SchedulerClient
+from splitserve.membership.member import MemberState
 from splitserve.membership.membership import Membership
-from splitserve.membership.replica import ReplicaState
 from splitserve.membership.status import (
     describe_shards,
     describe_unprotected_slots,
@@ -84,13 +84,13 @@ def describe_cluster(
 def _describe_outage(membership: Membership, sessions: SessionManager) -> str | None:
     if (outage := sessions.groups.describe_outage()) is None:
         return None
-    replicas = membership.list_replicas()
-    is_downloading = any(replica.missing_weight_bytes for replica in replicas)
+    members = membership.list_members()
+    is_downloading = any(member.missing_weight_bytes for member in members)
     if sessions.groups.is_recovering and not is_downloading:
         return "the coordinator is contacting the workers after its election"
-    if any(replica.state is ReplicaState.LOADING for replica in replicas):
-        loaded_count = sum(replica.has_weights for replica in replicas)
-        outage += f"; {loaded_count} of {len(replicas)} workers have loaded their weights"
+    if any(member.state is MemberState.LOADING for member in members):
+        loaded_count = sum(member.has_weights for member in members)
+        outage += f"; {loaded_count} of {len(members)} workers have loaded their weights"
     return outage
 
 

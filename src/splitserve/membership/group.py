@@ -1,7 +1,7 @@
-"""The replicas of one group, and the exchange with its scheduler about them."""
+"""The members of one group, and the exchange with its scheduler about them."""
 
 from splitserve.membership.effects import Effect, SendToScheduler
-from splitserve.membership.replica import Replica
+from splitserve.membership.member import GroupMember
 from splitserve.placement.layout import Assignment, Placement
 from splitserve.placement.topology import Slot
 from splitserve.protocol.ids import generate_ids
@@ -16,13 +16,13 @@ from splitserve.protocol.worker import AttachScheduler, Configure, KvTarget, Mem
 
 
 class Group:
-    """Publishes each change of the replicas to the scheduler, whose reports lag behind."""
+    """Publishes each change of the members to the scheduler, whose reports lag behind."""
 
     def __init__(
         self, index: int, term: int, epoch: int, effects: list[Effect], *, streams_kv: bool
     ) -> None:
         self.index = index
-        self.replicas: dict[int, Replica] = {}  # By worker id.
+        self.members: dict[int, GroupMember] = {}  # By worker id.
         self.sent_change_count = 0
         self._term = term
         self._scheduler_epoch = epoch
@@ -42,15 +42,15 @@ class Group:
 
     @property
     def is_status_current(self) -> bool:
-        """An older status may count on a replica that has been removed since."""
+        """An older status may count on a member that has been removed since."""
         return self.applied_change_count == self.sent_change_count
 
     @property
     def is_settled(self) -> bool:
         """Whether all members are active and in sync, and no shard is moving between them."""
         is_stable = self.is_status_current and not self._status.is_moving
-        members = self.replicas.values()
-        return is_stable and all(r.worker.is_active and self.is_in_sync(r) for r in members)
+        members = self.members.values()
+        return is_stable and all(m.worker.is_active and self.is_in_sync(m) for m in members)
 
     @property
     def route(self) -> tuple[int, ...]:
@@ -60,42 +60,42 @@ class Group:
     def record_status(self, status: GroupStatus) -> None:
         self._status = status
 
-    def get_status(self, replica: Replica) -> ReplicaStatus:
-        worker_id = replica.worker.worker_id
+    def get_status(self, member: GroupMember) -> ReplicaStatus:
+        worker_id = member.worker.worker_id
         if self.applied_change_count < self._removal_counts.get(worker_id, 0):
             return ReplicaStatus()
         return self._status.replicas.get(worker_id) or ReplicaStatus()
 
     # Redundancy
 
-    def list_shard_replicas(self, shard: int) -> list[Replica]:
-        return [replica for replica in self.replicas.values() if shard in replica.assignment.shards]
+    def list_shard_members(self, shard: int) -> list[GroupMember]:
+        return [member for member in self.members.values() if shard in member.assignment.shards]
 
-    def list_slot_replicas(self, slot: Slot) -> list[Replica]:
-        """A slot has several replicas while one drains, or is down and has a substitute."""
-        return [replica for replica in self.replicas.values() if replica.slot == slot]
+    def list_slot_members(self, slot: Slot) -> list[GroupMember]:
+        """A slot has several members while one drains, or is down and has a substitute."""
+        return [member for member in self.members.values() if member.slot == slot]
 
-    def is_redundant(self, replica: Replica) -> bool:
+    def is_redundant(self, member: GroupMember) -> bool:
         """Return whether its shards serve without this member, which is down, and have its KV."""
         is_serving = all(
-            any(self.get_status(other).is_serving for other in self.list_shard_replicas(shard))
-            for shard in replica.assignment.shards
+            any(self.get_status(other).is_serving for other in self.list_shard_members(shard))
+            for shard in member.assignment.shards
         )
-        return is_serving and not self.get_status(replica).has_exclusive_kv
+        return is_serving and not self.get_status(member).has_exclusive_kv
 
-    def is_covered(self, replica: Replica) -> bool:
+    def is_covered(self, member: GroupMember) -> bool:
         """Return whether each of its shards has another member that is in sync."""
-        holders = map(self.list_shard_replicas, replica.assignment.shards)
+        holders = map(self.list_shard_members, member.assignment.shards)
         return all(
-            any(self.is_in_sync(other) for other in replicas if other is not replica)
-            for replicas in holders
+            any(self.is_in_sync(other) for other in members if other is not member)
+            for members in holders
         )
 
-    def list_partners(self, slot: Slot, assignment: Assignment) -> list[Replica]:
+    def list_partners(self, slot: Slot, assignment: Assignment) -> list[GroupMember]:
         """Return the members in other slots that back up, or are backed up by, this one."""
         return [
             other
-            for other in self.replicas.values()
+            for other in self.members.values()
             if other.slot != slot
             and (
                 set(assignment.served).intersection(other.assignment.shards)
@@ -103,23 +103,21 @@ class Group:
             )
         ]
 
-    def is_in_sync(self, replica: Replica) -> bool:
+    def is_in_sync(self, member: GroupMember) -> bool:
         """Return whether it could take over its shard's sessions at once."""
-        return self.get_status(replica).is_in_sync
+        return self.get_status(member).is_in_sync
 
-    def can_drain(self, replica: Replica) -> bool:
+    def can_drain(self, member: GroupMember) -> bool:
         """Return whether it is unused, and its shards' remaining replicas are all in sync."""
-        for shard in replica.assignment.shards:
-            remaining = [r for r in self.list_shard_replicas(shard) if r.worker.is_active]
+        for shard in member.assignment.shards:
+            remaining = [m for m in self.list_shard_members(shard) if m.worker.is_active]
             if not remaining or not all(map(self.is_in_sync, remaining)):
                 return False
-        return not self.get_status(replica).is_used
+        return not self.get_status(member).is_used
 
-    def find_surplus_replica(self, replicas: list[Replica]) -> Replica | None:
-        """Return which of one slot's `replicas` can leave, now that another is in sync."""
-        *others, last = sorted(
-            replicas, key=lambda r: (r.is_substitute, r.worker.record.join_epoch)
-        )
+    def find_surplus_member(self, members: list[GroupMember]) -> GroupMember | None:
+        """Return which of one slot's `members` can leave, now that another is in sync."""
+        *others, last = sorted(members, key=lambda m: (m.is_substitute, m.worker.record.join_epoch))
         # After a takeover none is known to be the substitute, so any may have the only KV.
         is_dispensable = last.is_substitute or self.is_in_sync(last)
         if self.is_status_current and is_dispensable and any(map(self.is_in_sync, others)):
@@ -129,50 +127,50 @@ class Group:
     # Changes
 
     def restart_scheduler(self, epoch: int) -> None:
-        """Forget a failed scheduler. Its successor gets no replica until `epoch` is committed."""
+        """Forget a failed scheduler. Its successor gets no member until `epoch` is committed."""
         self._scheduler_epoch, self._is_restarting = epoch, True
         self._configuration_versions = generate_ids(epoch)
         self._status, self._missed_change_count = GroupStatus(), self.sent_change_count
 
     def finish_restart(self, committed_epoch: int) -> bool:
-        """Return whether a new scheduler waited for this epoch. It needs `configure_replicas`."""
+        """Return whether a new scheduler waited for this epoch. It needs `configure_members`."""
         if not self._is_restarting or committed_epoch < self._scheduler_epoch:
             return False
         self._is_restarting = False
-        for replica in self.replicas.values():
-            replica.clear_configuration()
+        for member in self.members.values():
+            member.clear_configuration()
         return True
 
-    def add_replica(self, replica: Replica) -> None:
-        self.replicas[replica.worker.worker_id] = replica
+    def add_member(self, member: GroupMember) -> None:
+        self.members[member.worker.worker_id] = member
 
-    def disconnect_replica(self, replica: Replica, *, is_refused: bool) -> None:
-        if replica.pool:
-            self._send_change(RemoveReplica(replica.worker.worker_id, is_fenced=False))
-        replica.handle_disconnection(is_refused=is_refused)
+    def disconnect_member(self, member: GroupMember, *, is_refused: bool) -> None:
+        if member.pool:
+            self._send_change(RemoveReplica(member.worker.worker_id, is_fenced=False))
+        member.handle_disconnection(is_refused=is_refused)
 
-    def remove_replica(self, replica: Replica) -> None:
-        del self.replicas[replica.worker.worker_id]
-        for other in self.list_slot_replicas(replica.slot):
+    def remove_member(self, member: GroupMember) -> None:
+        del self.members[member.worker.worker_id]
+        for other in self.list_slot_members(member.slot):
             other.set_substitute(False)
-        self._send_change(RemoveReplica(replica.worker.worker_id, is_fenced=True))
+        self._send_change(RemoveReplica(member.worker.worker_id, is_fenced=True))
 
-    def configure_replicas(self, epoch: int, placement: Placement) -> None:
-        """Tell each replica that has its KV pool about the members admitted by `epoch`."""
+    def configure_members(self, epoch: int, placement: Placement) -> None:
+        """Tell each member that has its KV pool about the members admitted by `epoch`."""
         version = next(self._configuration_versions)
         shards: dict[int, set[int]] = {}
-        members = []
-        for worker_id, replica in sorted(self.replicas.items()):
-            record = replica.worker.record
+        peer_records = []
+        for worker_id, member in sorted(self.members.items()):
+            record = member.worker.record
             if record.incarnation and record.join_epoch <= epoch:
-                shards[worker_id] = set(replica.assignment.shards)
-                members.append(
+                shards[worker_id] = set(member.assignment.shards)
+                peer_records.append(
                     Member(worker_id, record.address, record.incarnation, record.join_epoch)
                 )
         boundaries = (0, *(stop for _, stop in placement.layer_ranges))
         for worker_id, hosted in shards.items():
-            replica = self.replicas[worker_id]
-            if replica.pool is None:
+            member = self.members[worker_id]
+            if member.pool is None:
                 continue
             peers = [
                 KvTarget(other, placement.layer_ranges[shard])
@@ -186,35 +184,35 @@ class Group:
                 epoch,
                 worker_id,
                 boundaries,
-                members,
+                peer_records,
                 replicas=peers if self._streams_kv else [],
                 successors=[
                     other for other in shards if shards[other] & next_shards and other != worker_id
                 ],
             )
-            if replica.update_configuration(configuration):
-                self.publish_replica(replica)
+            if member.update_configuration(configuration):
+                self.publish_member(member)
 
-    def publish_replica(self, replica: Replica) -> None:
-        """Send the replica's role to the scheduler, once it has a configuration."""
-        if replica.pool is None or replica.configuration is None:
+    def publish_member(self, member: GroupMember) -> None:
+        """Send the member's role to the scheduler, once it has a configuration."""
+        if member.pool is None or member.configuration is None:
             return
-        worker, record = replica.worker, replica.worker.record
+        worker, record = member.worker, member.worker.record
         update = UpdateReplica(
             worker.worker_id,
             record.name,
             record.address,
-            replica.slot,
+            member.slot,
             record.join_epoch,
             AttachScheduler(
-                self._term, record.incarnation, replica.pool.handle, self._scheduler_epoch
+                self._term, record.incarnation, member.pool.handle, self._scheduler_epoch
             ),
-            replica.configuration,
-            replica.has_weights,
+            member.configuration,
+            member.has_weights,
             is_draining=worker.is_stopping or not worker.is_active,
-            assignment=replica.assignment,
+            assignment=member.assignment,
             memory_limit=worker.memory_limit,
-            block_count=replica.block_count,
+            block_count=member.block_count,
         )
         self._send_change(update)
 

@@ -1,4 +1,4 @@
-"""Decides which worker hosts which replica: eviction, readmission, spares and planned work.
+"""Decides which worker fills which slot: eviction, readmission, spares and planned work.
 
 A slot is a position in a group with a set of shards, and a member is a worker in one. A worker
 is fenced at once, but provisioned for a slot only after the epoch that admits it is committed.
@@ -17,10 +17,9 @@ from splitserve.membership import effects, events
 from splitserve.membership.cluster_state import ClusterRecord, RingLayout, WorkerMode
 from splitserve.membership.epochs import Epochs
 from splitserve.membership.group import Group
+from splitserve.membership.member import GroupMember, MemberState
 from splitserve.membership.provisioning.blob_sources import list_blob_sources
-from splitserve.membership.replica import Replica, ReplicaState
 from splitserve.membership.rings import RingPlanner
-from splitserve.membership.timeouts import MembershipTimeouts
 from splitserve.membership.worker import Worker, WorkerState
 from splitserve.placement.topology import Slot
 from splitserve.protocol.scheduler import GroupStatus, Health, ReplicaStatus, WorkerDefect
@@ -45,7 +44,7 @@ class Membership:
         self._groups: dict[int, Group] = {}  # Those that have a scheduler.
         self._term = term
         self._settings = settings
-        self._timeouts = MembershipTimeouts(settings.eviction_timeout_s)
+        self._timeouts = settings.timeouts
         self._clock = clock
         self._rings = RingPlanner(record, self._timeouts, clock)
         self._start_missing_groups(term)
@@ -53,7 +52,7 @@ class Membership:
             if worker_record.mode != "removed":
                 worker = self._add_worker(worker_id)
                 if worker_record.is_member and worker_record.slot:
-                    self._add_replica(worker, worker_record.slot, worker_record.join_epoch or term)
+                    self._add_member(worker, worker_record.slot, worker_record.join_epoch or term)
         self.epochs.propose_epoch()  # The coordinator's flags may have changed the record.
 
     def handle_event(self, event: events.MembershipEvent) -> None:
@@ -93,16 +92,16 @@ class Membership:
 
     # Queries
 
-    def list_replicas(self) -> list[Replica]:
-        return [replica for group in self._groups.values() for replica in group.replicas.values()]
+    def list_members(self) -> list[GroupMember]:
+        return [member for group in self._groups.values() for member in group.members.values()]
 
-    def find_replica(self, worker: Worker) -> Replica | None:
+    def find_member(self, worker: Worker) -> GroupMember | None:
         slot = worker.record.slot
-        return self._groups[slot.group].replicas.get(worker.worker_id) if slot else None
+        return self._groups[slot.group].members.get(worker.worker_id) if slot else None
 
-    def get_replica_status(self, replica: Replica) -> ReplicaStatus:
-        """Return what the replica's scheduler last reported about it."""
-        return self._groups[replica.slot.group].get_status(replica)
+    def get_member_status(self, member: GroupMember) -> ReplicaStatus:
+        """Return what the member's scheduler last reported about it."""
+        return self._groups[member.slot.group].get_status(member)
 
     def get_route(self, group_index: int) -> tuple[int, ...]:
         return self._groups[group_index].route
@@ -125,8 +124,8 @@ class Membership:
     def is_reachable(self, worker: Worker) -> bool:
         if not worker.is_connected:
             return worker.state is WorkerState.CONNECTING and self._clock.now < TAKEOVER_GRACE_S
-        replica = self.find_replica(worker)
-        return replica is None or self.get_replica_status(replica).is_reachable
+        member = self.find_member(worker)
+        return member is None or self.get_member_status(member).is_reachable
 
     # An operator's changes
 
@@ -143,8 +142,8 @@ class Membership:
         else:
             raise UserError(f"there is no worker named {change.name}; adding one takes an address")
         worker.set_mode(_MODES[change.action])
-        if replica := self.find_replica(worker):
-            self._groups[replica.slot.group].publish_replica(replica)
+        if member := self.find_member(worker):
+            self._groups[member.slot.group].publish_member(member)
         return self.epochs.propose_epoch()
 
     def change_group(self, change: ChangeGroup, serving_groups: Collection[int]) -> int:
@@ -207,13 +206,13 @@ class Membership:
         if has_moved := record.address != worker.dialed_address:
             logger.info("%s has moved to %s", worker.name, worker.dialed_address)
         has_restarted = worker.handle_connection(event)
-        replica = self.find_replica(worker)
+        member = self.find_member(worker)
         problem = self.describe_memory_shortfall(worker) or self.get_defect(worker)
-        if replica and problem:
-            self._evict_replica(replica, problem)
-        elif replica and has_restarted:
-            self._handle_restart(replica)
-        elif has_moved or (replica and is_new_process):
+        if member and problem:
+            self._evict_member(member, problem)
+        elif member and has_restarted:
+            self._handle_restart(member)
+        elif has_moved or (member and is_new_process):
             self.epochs.propose_epoch()
         if record.is_member:  # As every worker is after a takeover, so scan no others.
             self._provision_worker(worker)
@@ -231,13 +230,13 @@ class Membership:
                 return True
         return False
 
-    def _handle_restart(self, replica: Replica) -> None:
-        worker, slot = replica.worker, replica.slot
+    def _handle_restart(self, member: GroupMember) -> None:
+        worker, slot = member.worker, member.slot
         group = self._groups[slot.group]
         is_looping = worker.restart_interval_s < self._timeouts.crash_loop_s
-        others = [other for other in group.list_slot_replicas(slot) if other is not replica]
+        others = [other for other in group.list_slot_members(slot) if other is not member]
         substitute = next((other for other in others if other.is_substitute), None)
-        self._evict_replica(replica, "it restarted")
+        self._evict_member(member, "it restarted")
         if substitute and not is_looping and worker.is_active:
             # Its KV checkpoint saves the substitute from recomputing every context.
             self._admit_worker(worker, slot).set_substitute(False)
@@ -246,10 +245,10 @@ class Membership:
             self._admit_worker(spare, slot)
 
     def _handle_stopping(self, worker: Worker) -> None:
-        if not worker.is_stopping and (replica := self.find_replica(worker)):
+        if not worker.is_stopping and (member := self.find_member(worker)):
             logger.info("%s is stopping", worker.name)
             worker.mark_stopping()
-            self._groups[replica.slot.group].publish_replica(replica)
+            self._groups[member.slot.group].publish_member(member)
 
     def _handle_disconnection(self, event: events.WorkerDisconnected) -> None:
         worker = self.workers[event.worker_id]
@@ -259,9 +258,9 @@ class Membership:
             state = "refused" if event.is_refused else "disconnected"
             logger.warning("%s is %s: %s", worker.name, state, event.reason)
         worker.handle_disconnection(event)
-        if replica := self.find_replica(worker):
-            group = self._groups[replica.slot.group]
-            group.disconnect_replica(replica, is_refused=event.is_refused)
+        if member := self.find_member(worker):
+            group = self._groups[member.slot.group]
+            group.disconnect_member(member, is_refused=event.is_refused)
         record = worker.record
         is_defective = event.defective_incarnation == record.incarnation
         if is_defective and record.slot and not self.get_defect(worker):
@@ -272,27 +271,27 @@ class Membership:
     def _handle_provisioning(
         self, event: events.KvPoolReady | events.WeightsProgress | events.WeightsReady
     ) -> None:
-        """Advance a replica. The event is ignored if it stems from one that was fenced since."""
-        replica = self.find_replica(self.workers[event.worker_id])
-        if replica is None:
+        """Advance a member. The event is ignored if it stems from one that was fenced since."""
+        member = self.find_member(self.workers[event.worker_id])
+        if member is None:
             return
-        group = self._groups[replica.slot.group]
+        group = self._groups[member.slot.group]
         match event:
-            case events.KvPoolReady() if replica.state is ReplicaState.ALLOCATING:
-                replica.start_loading(event)
+            case events.KvPoolReady() if member.state is MemberState.ALLOCATING:
+                member.start_loading(event)
                 self._configure_group(group)
-            case events.WeightsProgress() if replica.state is ReplicaState.LOADING:
-                replica.record_progress(event.missing_bytes)
-            case events.WeightsReady() if replica.state is ReplicaState.LOADING:
-                replica.finish_loading()
-                group.publish_replica(replica)
+            case events.WeightsProgress() if member.state is MemberState.LOADING:
+                member.record_progress(event.missing_bytes)
+            case events.WeightsReady() if member.state is MemberState.LOADING:
+                member.finish_loading()
+                group.publish_member(member)
 
     def _convict_worker(self, group_index: int, report: WorkerDefect) -> None:
         self.record.add_defect(group_index, report)
         worker = self.workers.get(report.worker_id)
-        replica = self.find_replica(worker) if worker else None
-        if replica and replica.worker.record.incarnation == report.incarnation:
-            self._evict_replica(replica, report.defect)
+        member = self.find_member(worker) if worker else None
+        if member and member.worker.record.incarnation == report.incarnation:
+            self._evict_member(member, report.defect)
         else:
             self.epochs.propose_epoch()
 
@@ -311,10 +310,10 @@ class Membership:
     # Reconciliation
 
     def _reconcile_workers(self) -> None:
-        """Fence the replicas that should leave, fill vacant slots and provision idle workers."""
+        """Fence the members that should leave, fill vacant slots and provision idle workers."""
         for worker in list(self.workers.values()):
-            if replica := self.find_replica(worker):
-                self._reconcile_replica(replica)
+            if member := self.find_member(worker):
+                self._reconcile_member(member)
             elif worker.record.mode == "removing":
                 self._remove_worker(worker, erase=True)
         for slot in self.record.list_slots():
@@ -324,40 +323,40 @@ class Membership:
                 self._connect_worker(worker)
             self._provision_worker(worker)
 
-    def _reconcile_replica(self, replica: Replica) -> None:
-        group = self._groups[replica.slot.group]
-        status = group.get_status(replica)
-        replica.observe_status(status, self.epochs.committed)
+    def _reconcile_member(self, member: GroupMember) -> None:
+        group = self._groups[member.slot.group]
+        status = group.get_status(member)
+        member.observe_status(status, self.epochs.committed)
         if not group.is_status_current:
             return
-        if not replica.worker.is_active and self._is_drained(replica):
-            logger.info("%s is drained", replica.worker.name)
-            self._fence_replica(replica)
+        if not member.worker.is_active and self._is_drained(member):
+            logger.info("%s is drained", member.worker.name)
+            self._fence_member(member)
         elif status.health == Health.DOWN:
-            if self._should_evict_down_replica(replica):
-                self._evict_unresponsive(replica, f"it was down for {replica.down_s:.0f} s")
-        elif self._should_replace_stalled_replica(replica):
-            replica.worker.mark_stalled()
-            self._evict_unresponsive(replica, f"it made no progress for {replica.stalled_s:.0f} s")
+            if self._should_evict_down_member(member):
+                self._evict_unresponsive(member, f"it was down for {member.down_s:.0f} s")
+        elif self._should_replace_stalled_member(member):
+            member.worker.mark_stalled()
+            self._evict_unresponsive(member, f"it made no progress for {member.stalled_s:.0f} s")
 
-    def _is_drained(self, replica: Replica) -> bool:
-        group, slot = self._groups[replica.slot.group], replica.slot
-        is_replaced = any(other.worker.is_active for other in group.list_slot_replicas(slot))
-        return group.can_drain(replica) and (is_replaced or not self._find_candidate(slot))
+    def _is_drained(self, member: GroupMember) -> bool:
+        group, slot = self._groups[member.slot.group], member.slot
+        is_replaced = any(other.worker.is_active for other in group.list_slot_members(slot))
+        return group.can_drain(member) and (is_replaced or not self._find_candidate(slot))
 
-    def _should_evict_down_replica(self, replica: Replica) -> bool:
-        group, slot = self._groups[replica.slot.group], replica.slot
-        if replica.down_s > self._timeouts.eviction_s and group.is_redundant(replica):
+    def _should_evict_down_member(self, member: GroupMember) -> bool:
+        group, slot = self._groups[member.slot.group], member.slot
+        if member.down_s > self._timeouts.eviction_s and group.is_redundant(member):
             return True
-        if replica.down_s <= self._timeouts.last_replica_s:
+        if member.down_s <= self._timeouts.last_replica_s:
             return False
-        return len(group.list_slot_replicas(slot)) > 1 or self._find_candidate(slot) is not None
+        return len(group.list_slot_members(slot)) > 1 or self._find_candidate(slot) is not None
 
-    def _should_replace_stalled_replica(self, replica: Replica) -> bool:
-        if replica.stalled_s < self._timeouts.progress_s:
+    def _should_replace_stalled_member(self, member: GroupMember) -> bool:
+        if member.stalled_s < self._timeouts.progress_s:
             return False
-        group, slot = self._groups[replica.slot.group], replica.slot
-        if group.get_status(replica).is_serving and not group.is_covered(replica):
+        group, slot = self._groups[member.slot.group], member.slot
+        if group.get_status(member).is_serving and not group.is_covered(member):
             return False
         spare = self._find_candidate(slot)
         # If the spare has stalled too, the cause is elsewhere, and swapping would undo progress.
@@ -365,26 +364,26 @@ class Membership:
 
     def _reconcile_slot(self, slot: Slot) -> None:
         group = self._groups[slot.group]
-        replicas = [r for r in group.list_slot_replicas(slot) if r.worker.is_active]
-        if len(replicas) > 1:
-            if surplus := group.find_surplus_replica(replicas):
+        members = [m for m in group.list_slot_members(slot) if m.worker.is_active]
+        if len(members) > 1:
+            if surplus := group.find_surplus_member(members):
                 logger.info("%s becomes a spare", surplus.worker.name)
-                self._fence_replica(surplus)
+                self._fence_member(surplus)
             return
-        needs_worker = not replicas or self._has_lost_shard(group, replicas[0])
+        needs_worker = not members or self._has_lost_shard(group, members[0])
         if needs_worker and (candidate := self._find_candidate(slot)):
             self._admit_worker(candidate, slot)
 
-    def _has_lost_shard(self, group: Group, replica: Replica) -> bool:
+    def _has_lost_shard(self, group: Group, member: GroupMember) -> bool:
         """Return whether one of the shards that it serves is down on all of its workers."""
 
-        def is_down(other: Replica) -> bool:
+        def is_down(other: GroupMember) -> bool:
             return other.is_down_for(self._timeouts.substitution_s)
 
-        if self._clock.now <= TAKEOVER_GRACE_S or not is_down(replica):
+        if self._clock.now <= TAKEOVER_GRACE_S or not is_down(member):
             return False
-        holders = map(group.list_shard_replicas, replica.assignment.served)
-        return any(all(map(is_down, replicas)) for replicas in holders)
+        holders = map(group.list_shard_members, member.assignment.served)
+        return any(all(map(is_down, members)) for members in holders)
 
     def _provision_worker(self, worker: Worker) -> None:
         """Give an idle worker the command for its role."""
@@ -392,19 +391,17 @@ class Membership:
             return
         worker_id = worker.worker_id
         is_kv_expired = self._clock.now - worker.served_at > self._timeouts.drained_kv_s
-        if replica := self.find_replica(worker):
+        if member := self.find_member(worker):
             worker.start_hosting()
-            replica.start_allocating(
-                self.record.count_pool_blocks(replica.slot, worker.memory_limit)
-            )
+            member.start_allocating(self.record.count_pool_blocks(member.slot, worker.memory_limit))
             sources = list_blob_sources(self.record, worker_id)
             self._effects.append(
                 effects.ProvisionWorker(
                     worker_id,
-                    replica.slot,
+                    member.slot,
                     sources,
-                    replica.assignment,
-                    replica.block_count,
+                    member.assignment,
+                    member.block_count,
                     self.record.placement.tail_block_count,
                 )
             )
@@ -488,47 +485,47 @@ class Membership:
         self._effects.append(effects.ReleaseWorker(worker.worker_id, erase))
         self.epochs.propose_epoch()
 
-    def _add_replica(self, worker: Worker, slot: Slot, join_epoch: int) -> Replica:
+    def _add_member(self, worker: Worker, slot: Slot, join_epoch: int) -> GroupMember:
         worker.join_group(slot, join_epoch)
-        replica = Replica(worker, slot, self.record.get_assignment(slot), self._clock)
-        self._groups[slot.group].add_replica(replica)
-        return replica
+        member = GroupMember(worker, slot, self.record.get_assignment(slot), self._clock)
+        self._groups[slot.group].add_member(member)
+        return member
 
-    def _admit_worker(self, worker: Worker, slot: Slot) -> Replica:
-        logger.info("%s joins group %d as shard %d, replica %d", worker.name, *slot)
-        is_occupied = bool(self._groups[slot.group].list_slot_replicas(slot))
-        replica = self._add_replica(worker, slot, join_epoch=self.epochs.proposed + 1)
-        replica.set_substitute(is_occupied)
+    def _admit_worker(self, worker: Worker, slot: Slot) -> GroupMember:
+        logger.info("%s joins group %d as shard %d, member %d", worker.name, *slot)
+        is_occupied = bool(self._groups[slot.group].list_slot_members(slot))
+        member = self._add_member(worker, slot, join_epoch=self.epochs.proposed + 1)
+        member.set_substitute(is_occupied)
         self._release_slot(slot)
         self.epochs.propose_epoch()
-        return replica
+        return member
 
-    def _evict_unresponsive(self, replica: Replica, reason: str) -> None:
-        """Evict a replica, and require a new handshake before its worker is a candidate again."""
-        self._evict_replica(replica, reason)
-        worker = replica.worker
+    def _evict_unresponsive(self, member: GroupMember, reason: str) -> None:
+        """Evict a member, and require a new handshake before its worker is a candidate again."""
+        self._evict_member(member, reason)
+        worker = member.worker
         if worker.is_connected:
             worker.handle_disconnection(
                 events.WorkerDisconnected(worker.worker_id, "it was evicted")
             )
             self._connect_worker(worker)
 
-    def _evict_replica(self, replica: Replica, reason: str) -> None:
-        logger.warning("%s is evicted: %s", replica.worker.name, reason)
+    def _evict_member(self, member: GroupMember, reason: str) -> None:
+        logger.warning("%s is evicted: %s", member.worker.name, reason)
         self.record.eviction_count += 1
-        self._fence_replica(replica)
+        self._fence_member(member)
 
-    def _fence_replica(self, replica: Replica) -> None:
-        group = self._groups[replica.slot.group]
-        self._remove_replica(replica)
-        if group.list_slot_replicas(replica.slot):
-            self._release_slot(replica.slot)
+    def _fence_member(self, member: GroupMember) -> None:
+        group = self._groups[member.slot.group]
+        self._remove_member(member)
+        if group.list_slot_members(member.slot):
+            self._release_slot(member.slot)
         self._configure_group(group)
         self.epochs.propose_epoch(group)
 
-    def _remove_replica(self, replica: Replica) -> None:
-        replica.worker.leave_group(served_at=replica.alive_at)
-        self._groups[replica.slot.group].remove_replica(replica)
+    def _remove_member(self, member: GroupMember) -> None:
+        member.worker.leave_group(served_at=member.alive_at)
+        self._groups[member.slot.group].remove_member(member)
 
     def _release_slot(self, slot: Slot) -> None:
         """Turn the workers that were fenced from `slot` into spares."""
@@ -541,15 +538,15 @@ class Membership:
         for position in self.record.layouts[group.index].keys() - layout.keys():
             self._release_slot(Slot(group.index, position, 0))
         self.record.layouts[group.index] = layout
-        for replica in group.replicas.values():
-            replica.set_assignment(layout[replica.slot.shard])
-            group.publish_replica(replica)
+        for member in group.members.values():
+            member.set_assignment(layout[member.slot.shard])
+            group.publish_member(member)
         self._configure_group(group)
         self.epochs.propose_epoch()
         self._reconcile_workers()
 
     def _configure_group(self, group: Group) -> None:
-        group.configure_replicas(self.epochs.committed, self.record.placement)
+        group.configure_members(self.epochs.committed, self.record.placement)
 
     def _start_missing_groups(self, epoch: int) -> None:
         streams_kv = self._settings.replication.policy.streams_kv
@@ -563,8 +560,8 @@ class Membership:
     def _remove_group(self, group: Group) -> None:
         logger.info("group %d is drained, and its workers become spares", group.index)
         self.record.set_group_mode(group.index, "removed")
-        for replica in list(group.replicas.values()):
-            self._remove_replica(replica)
+        for member in list(group.members.values()):
+            self._remove_member(member)
         for worker in self.workers.values():
             if worker.record.slot and worker.record.slot.group == group.index:
                 worker.release_slot()

@@ -1,7 +1,7 @@
 """Changes a ring's layout when a worker is added, or is gone for good.
 
 A failure alone changes no layout: the scheduler promotes the backups that exist. A new layout only
-adds replicas at first, and the old ones are dropped once the new ones are in sync.
+adds members at first, and the old ones are dropped once the new ones are in sync.
 """
 
 import logging
@@ -13,12 +13,12 @@ from msgspec.structs import replace
 from splitserve.clock import Clock
 from splitserve.membership.cluster_state import ClusterRecord, RingLayout
 from splitserve.membership.group import Group
-from splitserve.membership.timeouts import MembershipTimeouts
 from splitserve.membership.worker import Worker
 from splitserve.placement.failure_domains import has_separate_neighbours
 from splitserve.placement.layout import Assignment
 from splitserve.placement.resources import WorkerSpec
 from splitserve.placement.ring import plan_ring
+from splitserve.timeouts import Timeouts
 
 logger = logging.getLogger(__name__)
 
@@ -26,7 +26,7 @@ logger = logging.getLogger(__name__)
 class RingPlanner:
     """Decides the next layout of each ring. `Membership` stores it, and fills its vacant slots."""
 
-    def __init__(self, record: ClusterRecord, timeouts: MembershipTimeouts, clock: Clock) -> None:
+    def __init__(self, record: ClusterRecord, timeouts: Timeouts, clock: Clock) -> None:
         self._record = record
         self._timeouts = timeouts
         self._clock = clock
@@ -36,11 +36,11 @@ class RingPlanner:
     def plan_next_layout(self, group: Group, spares: Sequence[Worker]) -> RingLayout | None:
         """Return the layout that `group` should change to now, if any."""
         layout, now = self._record.layouts[group.index], self._clock.now
-        workers = {replica.slot.shard: replica.worker for replica in group.replicas.values()}
+        workers = {member.slot.shard: member.worker for member in group.members.values()}
         specs = {position: worker.spec for position, worker in workers.items()}
         if workers.keys() == layout.keys():
             self._complete_at[group.index] = now
-        if not group.is_settled or len(workers) < len(group.replicas):
+        if not group.is_settled or len(workers) < len(group.members):
             return None
         if workers.keys() != layout.keys():
             vacant_s = now - self._complete_at.get(group.index, 0.0)
@@ -61,7 +61,7 @@ class RingPlanner:
     ) -> RingLayout | None:
         """Add a slot that serves nothing yet.
 
-        The other workers get their new replicas only when it is in sync. Until then, they may need
+        The other workers get their new members only when it is in sync. Until then, they may need
         all of their memory for a failover.
         """
         position = next(index for index in count() if index not in layout)
@@ -91,11 +91,11 @@ class RingPlanner:
             )
             return None
         return {
-            position: _retain_replicas(assignments[index], previous.get(index))
+            position: _retain_members(assignments[index], previous.get(index))
             for index, position in enumerate(positions)
         }
 
 
-def _retain_replicas(assignment: Assignment, previous: Assignment | None) -> Assignment:
+def _retain_members(assignment: Assignment, previous: Assignment | None) -> Assignment:
     shards = previous.shards if previous else ()
     return replace(assignment, retiring=tuple(i for i in shards if i not in assignment.shards))

@@ -12,15 +12,15 @@ from splitserve.protocol import session as protocol
 def describe_workers(membership: Membership) -> Iterator[protocol.WorkerStatus]:
     for worker in membership.workers.values():
         state, detail = _describe_state(membership, worker)
-        replica = membership.find_replica(worker)
+        member = membership.find_member(worker)
         yield protocol.WorkerStatus(
             worker.name,
             worker.record.address,
             state,
             detail,
-            lag_tokens=membership.get_replica_status(replica).lag_tokens if replica else 0,
+            lag_tokens=membership.get_member_status(member).lag_tokens if member else 0,
             is_reachable=state == "refused" or membership.is_reachable(worker),
-            missing_weight_bytes=replica.missing_weight_bytes if replica else 0,
+            missing_weight_bytes=member.missing_weight_bytes if member else 0,
         )
 
 
@@ -45,27 +45,27 @@ def describe_shards(membership: Membership) -> list[protocol.ShardStatus]:
 
 
 def describe_unprotected_slots(membership: Membership) -> Iterator[str]:
-    """Yield the reason for each slot that has no replica in sync."""
+    """Yield the reason for each slot that has no member in sync."""
     workers = {worker.record.slot: worker for worker in membership.workers.values()}
     protected_slots = {
-        replica.slot
-        for replica in membership.list_replicas()
-        if membership.get_replica_status(replica).is_in_sync
+        member.slot
+        for member in membership.list_members()
+        if membership.get_member_status(member).is_in_sync
     }
     for slot in membership.record.list_slots():
         if slot not in workers and membership.record.layouts:
             yield f"position {slot.shard} of the ring in group {slot.group} has no worker"
         elif slot not in workers:
             group, shard, replica_index = slot
-            yield f"replica {replica_index} of shard {shard} in group {group} has no worker"
+            yield f"member {replica_index} of shard {shard} in group {group} has no worker"
         elif slot not in protected_slots:
             state, _ = _describe_state(membership, workers[slot])
             yield f"{workers[slot].name} is {state}"
 
 
 def _describe_state(membership: Membership, worker: Worker) -> tuple[protocol.WorkerState, str]:
-    replica = membership.find_replica(worker)
-    if not worker.is_active and replica is None:
+    member = membership.find_member(worker)
+    if not worker.is_active and member is None:
         return "drained", ""
     if worker.state is WorkerState.CONNECTING:  # Its first failed attempt makes it down.
         return "connecting", ""
@@ -74,15 +74,15 @@ def _describe_state(membership: Membership, worker: Worker) -> tuple[protocol.Wo
         return "refused" if is_refused else "down", worker.disconnection_reason
     if problem := membership.get_defect(worker) or membership.describe_memory_shortfall(worker):
         return "refused", problem
-    if replica is None:
+    if member is None:
         return "spare", ""
     if worker.is_stopping:
         return "draining", "it got SIGTERM, and exits once other workers run its layers"
     if not worker.is_active:
         return "draining", "waiting for the other replicas of its layers to take over"
-    status = membership.get_replica_status(replica)
+    status = membership.get_member_status(member)
     planned_count = membership.record.placement.block_count
-    if not status.detail and 0 < replica.block_count < planned_count:
-        share = replica.block_count / planned_count
+    if not status.detail and 0 < member.block_count < planned_count:
+        share = member.block_count / planned_count
         return status.state, f"its memory limits its group to {share:.1%} of the planned KV pool"
     return status.state, status.detail

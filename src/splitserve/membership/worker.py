@@ -1,4 +1,4 @@
-"""A worker process as the coordinator sees it, apart from the replica that it hosts."""
+"""A worker process as the coordinator sees it, apart from its slot in a group."""
 
 import math
 from enum import Enum, auto
@@ -15,7 +15,7 @@ class WorkerState(Enum):
     DISCONNECTED = auto()
     REFUSED = auto()  # It answers, but is incompatible or fails commands.
     IDLE = auto()  # Connected, and without a command for its present role.
-    HOSTING = auto()  # It loads or serves a replica.
+    HOSTING = auto()  # It loads or serves replicas.
     STAGING = auto()  # A spare, which copies the weights of every shard to its disk.
     ERASED = auto()  # Drained, and its memory is freed.
 
@@ -41,7 +41,7 @@ class Worker:
         self.has_stalled = False  # This incarnation was replaced for making no progress.
         self.is_stopping = False  # It keeps its slot, but routes should avoid it.
         self.restart_interval_s = math.inf  # Between its last two restarts as a member.
-        self.served_at = 0.0  # When its last replica was last alive.
+        self.served_at = 0.0  # When it was last alive as a member.
         self._clock = clock
         self._dialed_at = clock.now
         self._restarted_at = -math.inf

@@ -13,8 +13,6 @@ from splitserve.placement.ring import normalize_rates, plan_ring
 from splitserve.placement.topology import Ring, Slot, Topology
 from splitserve.tensor.device import BLOCK_SIZE
 
-__all__ = ["Placement", "ShardSize", "list_slots", "plan_layouts", "plan_placement"]
-
 # A kernel or firmware update changes a machine's memory slightly. The remainder absorbs that, so
 # the worker keeps its KV pool. See journal/durable-membership.md.
 PLANNED_MEMORY_SHARE = 0.995

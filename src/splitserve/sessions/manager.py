@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 
 from splitserve.clock import Clock, IntervalTimer
-from splitserve.placement.planner import Placement
+from splitserve.placement.layout import Placement
 from splitserve.placement.topology import GroupMode
 from splitserve.protocol.scheduler import BlocksAdopted, GroupOutput, GroupStatus
 from splitserve.protocol.session import SessionCommand, Unsubscribe

@@ -42,9 +42,11 @@ class ShardCatchUp:
         held_lengths = self._inventory.merge_lengths(sources)
         is_unchanged = self._generations == self._inventory.generations
         self._target_lengths = np.minimum(held_lengths, self._held_lengths) * is_unchanged
-        # What a source brings when it joins was never in the live stream.
+        # What a source brings when it joins was never in the live stream, unless the block grows.
         if joined_ids := set(sources) - self._live_ids:
-            joined_lengths = self._inventory.merge_lengths(joined_ids)
+            known_lengths = self._inventory.merge_lengths(set(sources) - joined_ids)
+            is_idle = known_lengths <= self._target_lengths
+            joined_lengths = self._inventory.merge_lengths(joined_ids) * is_idle
             self._target_lengths = np.maximum(self._target_lengths, joined_lengths)
         self._target_lengths[exempt_blocks] = 0
         self._held_lengths = held_lengths

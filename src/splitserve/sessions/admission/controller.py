@@ -5,7 +5,7 @@ from collections import Counter
 from dataclasses import dataclass
 
 from splitserve.clock import Clock
-from splitserve.placement.planner import Placement
+from splitserve.placement.layout import Placement
 from splitserve.protocol.scheduler import EraseTags, GroupOutput, StartSequence, StopSequence
 from splitserve.rpc.frame import MAX_BODY_SIZE
 from splitserve.sessions.admission.affinity import hash_prefixes

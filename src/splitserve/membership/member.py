@@ -1,4 +1,4 @@
-"""One replica of a shard on one worker, from its admission until it is fenced."""
+"""A worker in a slot, with all of that slot's replicas, from its admission until it is fenced."""
 
 from enum import Enum, auto
 
@@ -13,8 +13,8 @@ from splitserve.protocol.scheduler import Health, ReplicaStatus
 from splitserve.protocol.worker import Configure
 
 
-class ReplicaState(Enum):
-    """A replica passes through these in order. A disconnection returns it to `PENDING`."""
+class MemberState(Enum):
+    """A member passes through these in order. A disconnection returns it to `PENDING`."""
 
     PENDING = auto()  # It waits for a connection, or for its join epoch to be committed.
     ALLOCATING = auto()
@@ -22,7 +22,7 @@ class ReplicaState(Enum):
     LOADED = auto()  # It has its weights too, so routes may cross it.
 
 
-class Replica:
+class GroupMember:
     """Tracks provisioning and progress. The group's scheduler judges health and KV."""
 
     def __init__(self, worker: Worker, slot: Slot, assignment: Assignment, clock: Clock) -> None:
@@ -30,8 +30,8 @@ class Replica:
         self.slot = slot
         self.assignment = assignment
         self.block_count = 0  # Of its KV pool, once it is provisioned.
-        self.state = ReplicaState.PENDING
-        self.is_substitute = False  # It covers for another replica in the same slot.
+        self.state = MemberState.PENDING
+        self.is_substitute = False  # It covers for another member in the same slot.
         self.pool: KvPoolReady | None = None
         self.configuration: Configure | None = None
         self.missing_weight_bytes = 0
@@ -44,7 +44,7 @@ class Replica:
 
     @property
     def has_weights(self) -> bool:
-        return self.state is ReplicaState.LOADED
+        return self.state is MemberState.LOADED
 
     @property
     def down_s(self) -> float:
@@ -66,10 +66,10 @@ class Replica:
 
     def start_allocating(self, block_count: int) -> None:
         self.block_count = block_count
-        self._advance_state(ReplicaState.PENDING, ReplicaState.ALLOCATING)
+        self._advance_state(MemberState.PENDING, MemberState.ALLOCATING)
 
     def start_loading(self, pool: KvPoolReady) -> None:
-        self._advance_state(ReplicaState.ALLOCATING, ReplicaState.LOADING)
+        self._advance_state(MemberState.ALLOCATING, MemberState.LOADING)
         self.pool = pool
         self._allocated_at = self._clock.now
 
@@ -79,12 +79,12 @@ class Replica:
         self.missing_weight_bytes = missing_bytes
 
     def finish_loading(self) -> None:
-        self._advance_state(ReplicaState.LOADING, ReplicaState.LOADED)
+        self._advance_state(MemberState.LOADING, MemberState.LOADED)
         self.stalled_s = 0.0
         self._was_refused = False
 
     def handle_disconnection(self, *, is_refused: bool) -> None:
-        self.state = ReplicaState.PENDING
+        self.state = MemberState.PENDING
         self.pool = None
         self.configuration = None
         self.missing_weight_bytes = 0
@@ -115,10 +115,9 @@ class Replica:
         elif not is_down:
             self.stalled_s += elapsed_s
 
-    def _advance_state(self, expected: ReplicaState, state: ReplicaState) -> None:
+    def _advance_state(self, expected: MemberState, state: MemberState) -> None:
         if self.state is not expected:
             raise RuntimeError(
-                f"the replica on {self.worker.name} cannot go from {self.state.name} "
-                f"to {state.name}"
+                f"the member on {self.worker.name} cannot go from {self.state.name} to {state.name}"
             )
         self.state = state
