@@ -54,6 +54,7 @@ class FakeCoordinator:
         self.context_length = CONTEXT_LENGTH
         self.step_interval_s = 0.002
         self.clock_offset_s = 0
+        self.is_warming_up = False
         self.is_silent = False  # Reads requests, but sends nothing.
         self.is_replying = True  # If False, applies requests and announces, but does not reply.
         self.refusal_code = None
@@ -181,6 +182,7 @@ class FakeCoordinator:
             announcement = messages.Announcement(
                 self.name, self.term, "log-1", self.fingerprint, self.context_length, status
             )
+            announcement.is_warming_up = self.is_warming_up
             announcement.unix_time += self.clock_offset_s
             for connection in () if self.is_silent else self.connections:
                 connection.send_message(announcement)

@@ -66,7 +66,7 @@ async def test_chat_resumes_inside_a_character_after_a_gateway_restart(harness):
 async def test_chat_shows_an_error_and_a_pause_and_cancels_on_stop(harness):
     harness.active.pause_reason = "shard 0 has no live copy"
     async with open_page(harness.url) as page:
-        await submit_text(page, "#prompt", "Hello" * 2000)
+        await submit_text(page, "#prompt", "?" * 10_000)
         await expect(page.locator("#messages [role=alert]")).to_contain_text("context")
         await page.fill("#max-tokens", "10")
         await submit_text(page, "#prompt", "Hello")

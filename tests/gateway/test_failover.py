@@ -168,3 +168,10 @@ async def test_coordinator_with_another_model_is_refused(harness):
     assert "--model" in (await harness.wait_for_coordinator(None))["reason"]
     assert await read_error(await harness.post_completion()) == (503, "model_mismatch")
     assert not harness.log.sessions
+
+
+async def test_cluster_is_degraded_until_the_standby_is_prepared(harness):
+    harness.standby.is_warming_up = True
+    await harness.wait_for_status(lambda status: status["reason"] == "coordinator-1 is starting")
+    harness.standby.is_warming_up = False
+    await harness.wait_for_status(lambda status: status["state"] == "healthy")

@@ -41,6 +41,8 @@ def read_session(cluster, session):
 
 def test_directory_of_an_earlier_release_resumes(stored_sessions, create_cluster):
     cluster = create_cluster()
+    listed = cluster.send_request("GET", "/admin/sessions?key=anonymous")[1]["data"]
+    assert {session["id"] for session in listed} == {session["id"] for session in stored_sessions}
     for session in stored_sessions:
         status_code, state = cluster.send_request("GET", f"/v1/sessions/{session['id']}")
         assert status_code == 200, state

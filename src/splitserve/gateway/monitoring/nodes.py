@@ -79,7 +79,7 @@ class NodeTable:
         """Add what the active coordinator's status lacks: standbys, gateways and spares' disks."""
         spare_names = {worker.name for worker in status.workers if worker.state == "spare"}
         for node in (*self._describe_coordinators(), *self._merge_reports().values()):
-            if node.state in ("down", "stopped"):
+            if node.state in ("down", "stopped", "starting"):
                 status = status.add_degradation(node.role, f"{node.name} is {node.state}")
             elif node.role == "worker" and node.detail and node.name in spare_names:
                 status = status.add_degradation("worker", f"on {node.name}, {node.detail}")
@@ -118,6 +118,8 @@ class NodeTable:
             if (latency_s := latencies_s.get(link.address)) is not None:
                 state, detail = _describe_latency(latency_s, best_latency_s)
                 offset_s = link.clock_offset.estimate_seconds()
+                if link.announcement and link.announcement.is_warming_up:
+                    state, detail = "starting", "it is preparing for a takeover"
             name = link.announcement.name if link.announcement else f"coordinator {link.address}"
             version = link.report.version if link.report else None
             yield NodeStatus(name, "coordinator", link.address, state, detail, version, offset_s)
