@@ -24,7 +24,7 @@ from splitserve.sessions.effects import CheckTags, LoadSession, LoadTags, SendTo
 from splitserve.tokenlog.election import Election
 from splitserve.tokenlog.log import TokenLog
 from splitserve.tokenlog.reader import split_sequence
-from splitserve.tokenlog.store import LogStore
+from splitserve.tokenlog.store import LeadershipLostError, LogStore
 
 logger = logging.getLogger(__name__)
 
@@ -261,6 +261,9 @@ class Term:
     async def _run_log(self) -> None:
         try:
             await self._log.run()
+        except LeadershipLostError:
+            if not self._failure.done():  # Otherwise it follows from the resignation.
+                raise
         finally:
             self.core = None
 

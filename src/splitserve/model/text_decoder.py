@@ -12,6 +12,7 @@ class TextDecoder:
     def __init__(self, token_bytes: Sequence[bytes], stop: Sequence[str]) -> None:
         self._token_bytes = token_bytes
         self._stop = stop
+        self._can_stop = bool(stop)
         self._utf8_decoder = codecs.getincrementaldecoder("utf-8")(errors="replace")
         self._pending_text = ""
         self.stopped = False
@@ -21,6 +22,18 @@ class TextDecoder:
         """Return new text, except an incomplete character or a possible start of a stop string."""
         text = self._utf8_decoder.decode(self._token_bytes[token_id])
         return self._filter_text(text) if self._stop else text
+
+    def push_tokens(self, token_ids: Sequence[int]) -> tuple[str, int]:
+        """Push tokens until `stopped`. Return the new text, and the number of tokens used."""
+        if not self._can_stop:  # A gateway's failure makes another one replay many answers at once.
+            data = b"".join(map(self._token_bytes.__getitem__, token_ids))
+            return self._utf8_decoder.decode(data), len(token_ids)
+        text = ""
+        for count, token_id in enumerate(token_ids, 1):
+            text += self.push_token(token_id)
+            if self.stopped:
+                return text, count
+        return text, len(token_ids)
 
     def flush_text(self) -> str:
         """Return the remaining text after the last token. An incomplete character is U+FFFD."""
@@ -50,6 +63,7 @@ class ToolCallDecoder(TextDecoder):
         self, token_bytes: Sequence[bytes], stop: Sequence[str], settings: ToolSettings
     ) -> None:
         super().__init__(token_bytes, stop)
+        self._can_stop = True
         self._parser = ToolCallParser(settings)
         self.tool_calls = self._parser.calls
 

@@ -64,15 +64,10 @@ class SessionReader:
         return len(get_prompt_ids(self.snapshot.request))
 
     def read_batch(self, max_count: int = BATCH_SIZE) -> tuple[str, list[int]]:
-        start, decoder = self.position, self._decoder
-        token_ids = self.snapshot.token_ids[start : start + max_count]
-        text = ""
-        for token_id in token_ids:
-            text += decoder.push_token(token_id)
-            self.position += 1
-            if decoder.stopped:
-                return text, token_ids[: self.position - start]
-        return text, token_ids
+        token_ids = self.snapshot.token_ids[self.position : self.position + max_count]
+        text, token_count = self._decoder.push_tokens(token_ids)
+        self.position += token_count
+        return text, token_ids[:token_count]
 
     async def read_text(self, end_position: int | None = None) -> str:
         """Advance to `end_position`, or as far as the session goes."""
