@@ -29,6 +29,7 @@ from splitserve.scheduler.core import SchedulerCore
 from splitserve.scheduler.kv.identity import GENERATION_OFFSET_BITS
 from splitserve.scheduler.shadow import SHADOW_INTERVAL_S, ShadowCore
 
+IDLE_LISTING_INTERVAL_S = 1.0
 PAGE_INTERVAL_S = 0.025  # A first listing takes about an eighth of a 40 Mbit/s link.
 
 
@@ -163,8 +164,15 @@ class ShadowRunner:
                 listing = await self._server.endpoint.send_request(address, query)
                 if isinstance(listing, BlockList):
                     core.apply_listing(worker_id, query, listing)
-                    interval_s = PAGE_INTERVAL_S if listing.next_block else interval_s
+                    interval_s = _choose_listing_interval(listing)
             await asyncio.sleep(interval_s)
+
+
+def _choose_listing_interval(listing: BlockList) -> float:
+    if listing.next_block:
+        return PAGE_INTERVAL_S
+    is_idle = listing.kv_pool and not listing.block_states
+    return IDLE_LISTING_INTERVAL_S if is_idle else SHADOW_INTERVAL_S
 
 
 class SchedulerLink:
