@@ -39,6 +39,7 @@ class Stage:
     def __init__(self, model, layers, chain):
         shard = model.build_shard(layers, len(chain), include_padding=False)
         self.device, self.layout = CpuDevice(2**40, 1), shard.kv_layout
+        self.layers = range(len(layers))  # In its KV pool.
         self.graph = load_shard(self.device, shard)
         self.weights = WeightBuffers(self.device)
         for buffer in shard.buffers:
@@ -49,6 +50,7 @@ class Stage:
 
     def clear_cache(self):
         self.cache = KvCache(self.device, "pool", self.layout, 1)
+        self.cache.set_hosted_layers(frozenset(self.layers))
 
     def has_damaged_weights(self):
         try:
@@ -83,7 +85,9 @@ class Experiment:
         ranges = pack_records(
             [(header.block, header.generation, 0, BLOCK_SIZE) for header in self.chain], KV_RANGE
         )
-        self.payloads = [stage.cache.read_payload(ranges, 2**30)[0] for stage in self.stages]
+        self.payloads = [
+            stage.cache.read_payload(stage.layers, ranges, 2**30)[0] for stage in self.stages
+        ]
         self.reset_caches()
         self.expected = self.decode_tokens()
 
@@ -91,14 +95,17 @@ class Experiment:
         for stage, payload in zip(self.stages, self.payloads, strict=True):
             stage.clear_cache()
             stage.cache.write_payload(payload)
-            list(verify_blocks(stage.cache, stage.cache.table.seals.pending_blocks))
+            list(verify_blocks(stage.cache, stage.cache.table.unsealed_blocks))
 
     def run_step(self, tokens, start, faulty_stage=None):
         """Return the next token, the trace, and whether every hidden state was finite."""
         step = create_step(self.chain, tokens, start, block_size=BLOCK_SIZE)
         trace, is_finite = b"", True
         for stage in self.stages:
-            plan, is_last = plan_step(stage.cache.table, step), stage is self.stages[-1]
+            plan, is_last = (
+                plan_step(stage.cache.table, step, stage.layers, step.sampling),
+                stage is self.stages[-1],
+            )
             outputs = stage.device.run_graph(stage.graph, plan.batch)
             stage.cache.commit_step(plan)
             if stage is faulty_stage:
@@ -166,11 +173,11 @@ def print_costs(experiment):
     experiment.reset_caches()
     stage = experiment.stages[0]
     batch = plan_step(
-        stage.cache.table, create_step(experiment.chain, [1] * 32, block_size=256)
+        stage.cache.table, create_step(experiment.chain, [1] * 32, block_size=256), stage.layers
     ).batch
     outputs, batch.output_rows = stage.device.run_graph(stage.graph, batch), batch.positions
     weight_bytes = sum(stage.device.list_buffers().values())
-    kv_bytes = len(stage.cache.table.seals.sealed_blocks) * BLOCK_SIZE * stage.layout.token_bytes
+    kv_bytes = np.count_nonzero(stage.cache.table.pages.sealed_checksums) * stage.layout.page_bytes
     trace_s = time_call(lambda: hash_outputs(outputs, batch, is_sampled=False))
     print(f"non-finite: {time_call(lambda: are_values_finite(outputs)) * 1e6:.1f} µs for 32 rows")
     print(f"trace: {trace_s * 1e6:.1f} µs for 32 rows, besides the second route")

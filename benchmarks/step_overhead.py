@@ -14,6 +14,7 @@ from pathlib import Path
 
 import numpy as np
 import uvloop
+from msgspec.structs import replace
 
 from splitserve.model.loader import load_model
 from splitserve.protocol.worker import LoadBlob, Poll, Step, StepResult
@@ -102,7 +103,9 @@ async def measure_blobs(client, shard):
 
 
 async def main():
-    shard = load_model("synthetic:roverlake").build_shard(LAYERS, 32 * len(CHAINS))
+    model = load_model("synthetic:roverlake")
+    shard = model.build_shard(LAYERS, 32 * len(CHAINS))
+    layout = replace(shard.kv_layout, layer_count=model.config.layer_count)
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         credentials, clients = create_credentials(directory / "tls"), []
@@ -118,8 +121,13 @@ async def main():
             await clients[-1].send_hello()
         await measure_blobs(clients[0], shard)
         for client in clients:
-            await client.load_shard(shard)
-            await client.configure_worker(clients, replicas=[1 - client.worker_id])
+            await client.define_layers(layout, model, LAYERS)
+            await client.assign_layers(LAYERS)
+            await client.configure_worker(
+                clients,
+                replicas=[1 - client.worker_id],
+                shard_boundaries=(LAYERS.start, LAYERS.stop),
+            )
         await clients[0].wait_for_link(clients[1])
         await measure_steps(clients[0])
         await clients[1].wait_for_states(await clients[0].get_states())

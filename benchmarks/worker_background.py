@@ -20,14 +20,18 @@ from xxhash import xxh3_64_intdigest
 from splitserve.protocol.peer import KV_RANGE, KvAppend, KvPayload
 from splitserve.protocol.worker import (
     AllocateBuffer,
+    AssignLayers,
     Configure,
+    DefineLayer,
     Member,
     Poll,
+    Residency,
     Scrub,
     SetKvPool,
     pack_records,
 )
 from splitserve.tensor.device import KvLayout
+from splitserve.tensor.graph import Graph, Input, encode_graph
 from tests.worker.core_harness import create_chain
 from tests.worker.socket_harness import WorkerClient
 from tests.worker.stored_blocks import create_blocks, write_checkpoint
@@ -75,7 +79,7 @@ async def stream_blocks(client, layout):
     peer = await WorkerClient(client.address, incarnation=1).connect()
     peer.member = Member(1, client.address, incarnation=1, join_epoch=0)
     members = [client.member, peer.member]
-    client.send_message(Configure(1, 1, client.worker_id, "", members, [], []))
+    client.send_message(Configure(1, 1, client.worker_id, (), members, [], []))
     token_count = min(2 ** int(np.log2(2**18 / layout.token_bytes)), 256)
     data, pool_id = b"\1" * token_count * layout.token_bytes, xxh3_64_intdigest(b"pool")
     interval_s = max(token_count / 256 / BLOCKS_PER_S, len(data) / 125e6)
@@ -85,7 +89,9 @@ async def stream_blocks(client, layout):
             ranges = pack_records(
                 [(header.block, header.generation, offset, token_count)], KV_RANGE
             )
-            peer.send_message(KvAppend(KvPayload(pool_id, [header], ranges, data), 0))
+            peer.send_message(
+                KvAppend(KvPayload(pool_id, (0, layout.layer_count), [header], ranges, data), 0)
+            )
 
 
 async def measure_worker(directory, head_shape):
@@ -95,7 +101,12 @@ async def measure_worker(directory, head_shape):
     async with start_worker(directory) as (client, process):
         await time_polls("empty worker", client, process)
         await client.send_request(SetKvPool("pool", layout))
-        await time_polls("restore", client, process, lambda report: report.change_count)
+        for layer in range(layout.layer_count):
+            await client.send_request(DefineLayer(layer, encode_graph(Graph([Input(1)])), ()))
+        client.send_message(AssignLayers(0, list(range(layout.layer_count))))
+        await time_polls(
+            "restore", client, process, lambda report: min(report.residency) == Residency.MEMORY
+        )
         assert len(await client.get_states()) == block_count
         await client.send_request(AllocateBuffer("weights", BLOB_BYTES * BLOB_COUNT))
         for index in range(BLOB_COUNT):

@@ -62,10 +62,10 @@ class WorkerClient:
         await self.send_request(SetKvPool(handle, layout))
         return await self.wait_for_report(lambda report: report.change_count)
 
-    async def define_layers(self, layout=MODEL_LAYOUT):
+    async def define_layers(self, layout=MODEL_LAYOUT, model=MODEL, layers=range(6)):
         await self.set_kv_pool("pool", layout)
-        store = ModelStore(MODEL)
-        for layer in range(layout.layer_count):
+        store = ModelStore(model)
+        for layer in layers:
             definition = await store.define_layer(layer)
             for blob in (blob for buffer in definition.buffers for blob in buffer.blobs):
                 self.blobs[blob.digest] = await store.read_blob(blob.digest, 0, blob.size)
@@ -85,7 +85,7 @@ class WorkerClient:
         self, clients, replicas=(), successors=(), epoch=1, shard_boundaries=(0, 3, 6)
     ):
         members = [client.member for client in clients]
-        targets = [KvTarget(worker_id, (0, 6)) for worker_id in replicas]
+        targets = [KvTarget(worker_id, (0, shard_boundaries[-1])) for worker_id in replicas]
         self.send_message(
             Configure(
                 epoch, epoch, self.worker_id, shard_boundaries, members, targets, [*successors]

@@ -86,7 +86,7 @@ class Pager:
 
     def trim_tails(self, layers: Collection[int]) -> None:
         """Release the pages that `layers`, which are sparse, must not or need not keep."""
-        self.cache.congested_layers.clear()
+        self.cache.congested_layers = set() if self.file else set(layers)
         for layer in layers:
             blocks = self._pages.list_resident_blocks(layer)
             if len(blocks) <= self._watermark:

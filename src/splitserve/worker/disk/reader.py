@@ -17,7 +17,7 @@ from splitserve.worker.disk.monitor import DiskMonitor
 # A fast disk needs many large reads, and an urgent load waits for those in flight.
 # See journal/layer-storage.md.
 THREAD_COUNT = 8
-JOB_DURATION_S = 0.004
+JOB_DURATION_S = 0.008
 MIN_JOB_BYTES = 256 * 2**10
 MAX_JOB_BYTES = 8 * 2**20
 ALIGNMENT = 4096  # Of a direct read's offset, size and address.

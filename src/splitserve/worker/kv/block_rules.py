@@ -142,7 +142,10 @@ def check_segments(
                 failures.append((block, Failure.GENERATION.value, generation))
                 break
             state = blocks[block]
-            if _get_valid_length(blocks, lengths, block) < required_length:
+            is_short = False  # A call of `_get_valid_length` would double the time of this loop.
+            for layer in range(len(lengths)):
+                is_short |= lengths[layer, block] < required_length
+            if is_short and state["claimed_length"] < required_length:
                 failures.append((block, Failure.VALID_LENGTH.value, required_length))
             if (state["parent"] == NO_BLOCK) != (remaining_depth == 0):
                 failures.append((tail, Failure.DEPTH.value, depth))

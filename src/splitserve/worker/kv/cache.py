@@ -221,7 +221,8 @@ class KvCache:
             layers = np.fromiter(table.hosted_layers.intersection(layers.tolist()), np.intp)
         lengths = stored.lengths[layers]
         pages.valid_lengths[layers, block] = pages.absent_lengths[layers, block] = lengths
-        pages.record_slot(layers, block, lengths, stored.checksums[layers])
+        pages.record_slot(layers, block, lengths, checksums := stored.checksums[layers])
+        pages.sealed_checksums[layers, block] = checksums * (lengths == table.block_size)
         table.mark_changed(block)
 
     def finish_restore(self) -> None:
