@@ -53,7 +53,7 @@ class RingWorker(SimulatedWorker):
         if handle:
             served, shards = effect.assignment.served, effect.assignment.shards
             assignment = AssignLayers(0, list(served), list(shards[len(served) :]))
-            self.core.handle_control_message(assignment, self.engine.now)
+            self.dispatch_event(assignment)
 
     def load_layers(self):
         if layers := self.core.layers:

@@ -9,7 +9,7 @@ from tests.simulation.scenarios import SINGLE_FAULT_STALL_S
 
 def test_device_that_fails_every_step_is_avoided():
     def fail_run():
-        worker.core.handle_run_result(RunResult(DeviceError("failed"), 0.001), world.engine.now)
+        worker.handle_run_result(RunResult(DeviceError("failed"), 0.001))
 
     def submit_failing_run(*arguments):
         worker.busy_until = max(worker.busy_until, world.engine.now) + 0.001  # Runs end in order.
@@ -32,9 +32,9 @@ def test_device_that_stays_slow_stays_avoided():
     world = start_world()
     healthy_rate = measure_token_rate(world, 5)
     worker = world.workers[0]
-    submit_run, handle_result = worker.submit_run, worker.core.handle_run_result
+    submit_run, handle_result = worker.submit_run, worker.handle_run_result
     worker.submit_run = submit_delayed_run
-    worker.core.handle_run_result = lambda run, now: handle_result(RunResult(run.outputs, 2), now)
+    worker.handle_run_result = lambda run: handle_result(RunResult(run.outputs, 2))
     for _ in range(6):
         assert measure_token_rate(world, 30) > healthy_rate / 2
 

@@ -11,9 +11,23 @@ from splitserve.protocol.worker import (
     StepResult,
     pack_records,
 )
-from splitserve.worker.core import KV_STREAM_DELAY_S, TICK_INTERVAL_S, WorkerCore
-from splitserve.worker.fencing import Origin
-from splitserve.worker.interface import MASK_TIMEOUT_S, RunResult
+from splitserve.worker.core import TICK_INTERVAL_S, WorkerCore
+from splitserve.worker.interface import (
+    MASK_TIMEOUT_S,
+    ComputeMask,
+    LoadLayers,
+    MaskFinished,
+    MaskTimedOut,
+    Origin,
+    PeerFrame,
+    PeerUnreachable,
+    RunGraphs,
+    RunResult,
+    ScheduleEvent,
+    SendToCoordinator,
+    SendToPeer,
+    Tick,
+)
 from splitserve.worker.layers.assignment import LayerDefinition
 from tests.simulation.engine import Process
 from tests.simulation.model import BLOCK_SIZE, HashDevice, compute_mask, create_layout
@@ -45,14 +59,14 @@ class SimulatedWorker(Process):
         self.worker_id = worker_id
         self.incarnation = world.rng.getrandbits(63)
         self.device = self.create_device()
-        self.core = WorkerCore(self.incarnation, self.device, self)
+        self.core = WorkerCore(self.incarnation, self.device)
         self.connection = None
         self.shard = None
         self.slow_until = 0.0
         self.busy_until = 0.0
         self._pool_handle = None
         self._configuration = None  # Tracked apart from the core's, to check the core's fencing.
-        self.call_repeatedly(TICK_INTERVAL_S, lambda: self.core.handle_tick(self.engine.now))
+        self.call_repeatedly(TICK_INTERVAL_S, lambda: self.dispatch_event(Tick()))
 
     @property
     def origin(self):
@@ -75,12 +89,12 @@ class SimulatedWorker(Process):
             if slot:
                 self.attach_pool(handle)
                 layers = list(range(*self.world.placement.layer_ranges[slot.shard]))
-                self.core.handle_control_message(AssignLayers(0, layers), self.engine.now)
+                self.dispatch_event(AssignLayers(0, layers))
 
     def attach_pool(self, handle):
         self.core.attach_empty_pool(handle, layout := self.create_layout())
         for layer in range(layout.layer_count):
-            self.core.define_layer(layer, LayerDefinition(graph=str(layer)))
+            self.core.layers.define_layer(layer, LayerDefinition(graph=str(layer)))
 
     def save_blocks(self):
         """Return the full pages, as a block store has them."""
@@ -108,18 +122,34 @@ class SimulatedWorker(Process):
         known = self._configuration
         if isinstance(message, Configure) and (not known or message.version > known.version):
             self._configuration = message
-        self.core.handle_control_message(message, self.engine.now)
+        self.dispatch_event(message)
 
     def receive_peer_message(self, message, origin):
         members = self._configuration.members if self._configuration else []
         join_epochs = {member.incarnation: member.join_epoch for member in members}
         if origin.epoch < join_epochs.get(origin.incarnation, origin.epoch + 1):
             message = alter_message(message)
-        self.core.handle_peer_message(message, origin, self.engine.now)
+        self.dispatch_event(PeerFrame(message, origin))
 
     def handle_run_result(self, result):
-        self.core.handle_run_result(result, self.engine.now)
-        self.call_later(KV_STREAM_DELAY_S, lambda: self.core.stream_kv(self.engine.now))
+        self.dispatch_event(result)
+
+    def dispatch_event(self, event):
+        for effect in self.core.handle_event(event, self.engine.now):
+            match effect:
+                case SendToCoordinator(message):
+                    self.send_to_coordinator(message)
+                case SendToPeer(worker_id, message):
+                    if not self.send_to_peer(worker_id, message):
+                        self.call_later(0, self.dispatch_event, PeerUnreachable(worker_id))
+                case RunGraphs(graphs, batch):
+                    self.submit_run(graphs, batch)
+                case ComputeMask(job):
+                    self.submit_mask_job(job)
+                case LoadLayers():
+                    self.load_layers()
+                case ScheduleEvent(scheduled_event, delay_s):
+                    self.call_later(delay_s, self.dispatch_event, scheduled_event)
 
     # The core's effects
 
@@ -139,14 +169,12 @@ class SimulatedWorker(Process):
         def finish_job():
             job.matcher = [*(job.matcher or ()), *job.token_ids]
             job.mask = compute_mask(job.grammar, job.matcher)
-            self.core.handle_mask_result(job, self.engine.now)
+            self.dispatch_event(MaskFinished(job))
 
         duration_s = 1.0 if job.grammar == "slow" else self.world.rng.choice(MASK_DURATIONS_S)
         self.call_later(duration_s, finish_job)
         if duration_s > MASK_TIMEOUT_S:
-            self.call_later(
-                MASK_TIMEOUT_S, lambda: self.core.handle_mask_timeout(job, self.engine.now)
-            )
+            self.call_later(MASK_TIMEOUT_S, lambda: self.dispatch_event(MaskTimedOut(job)))
 
     def load_layers(self):
         for layer in self.core.layers.targets:

@@ -22,8 +22,17 @@ from splitserve.protocol.worker import (
 )
 from splitserve.tensor.device import KvLayout
 from splitserve.worker.core import WorkerCore
-from splitserve.worker.fencing import Origin
-from splitserve.worker.interface import RunResult
+from splitserve.worker.interface import (
+    LoadLayers,
+    Origin,
+    PeerFrame,
+    RunGraphs,
+    RunResult,
+    ScheduleEvent,
+    SendToCoordinator,
+    SendToPeer,
+    Tick,
+)
 from splitserve.worker.layers.assignment import LayerDefinition
 
 LAYOUT = KvLayout(block_count=16, block_size=4, layer_count=2, head_count=1, head_size=2)
@@ -153,38 +162,41 @@ class FakeWorker:
         self.device = FakeDevice(layout)
         self.events = []
         self.runs = deque()
-        self.core = WorkerCore(self.member.incarnation, self.device, self)
+        self.core = WorkerCore(self.member.incarnation, self.device)
         self.core.handle_hello(Hello("cluster", 1), has_coordinator=False)
         self.attach_pool("pool", layout)
 
     def attach_pool(self, handle, layout=LAYOUT):
         self.core.attach_empty_pool(handle, layout)
         for layer in range(layout.layer_count):
-            self.core.define_layer(layer, LayerDefinition(str(layer)))
+            self.core.layers.define_layer(layer, LayerDefinition(str(layer)))
         self.send_command(AssignLayers(0, list(range(layout.layer_count))))
 
-    def load_layers(self):
-        for layer in self.core.layers.targets:
-            self.core.layers.set_residency(layer, Residency.MEMORY)
-
-    def send_to_coordinator(self, message):
-        self.events.append(message)
+    def dispatch_event(self, event):
+        """Scheduled events follow without their delay."""
+        for effect in self.core.handle_event(event, self.network.now):
+            match effect:
+                case SendToCoordinator(message):
+                    self.events.append(message)
+                case SendToPeer(worker_id, message):
+                    self.send_to_peer(worker_id, message)
+                case RunGraphs(graphs, batch):
+                    self.runs.append((graphs, batch))
+                case LoadLayers():
+                    for layer in self.core.layers.targets:
+                        self.core.layers.set_residency(layer, Residency.MEMORY)
+                case ScheduleEvent(scheduled_event):
+                    self.dispatch_event(scheduled_event)
 
     def send_to_peer(self, worker_id, message):
         origin = Origin(self.member.incarnation, self.core.membership.configuration.epoch)
         self.network.packets.append((worker_id, message, origin))
-        return True
-
-    def submit_run(self, graphs, batch):
-        self.runs.append((graphs, batch))
 
     def send_command(self, message):
-        self.core.handle_control_message(message, self.network.now)
+        self.dispatch_event(message)
 
     def finish_run(self):
-        outputs = self.device.run_graphs(*self.runs.popleft())
-        self.core.handle_run_result(RunResult(outputs, 0.004), self.network.now)
-        self.core.stream_kv(self.network.now)
+        self.dispatch_event(RunResult(self.device.run_graphs(*self.runs.popleft()), 0.004))
 
     def finish_runs(self):
         while self.runs:
@@ -228,7 +240,7 @@ class FakeNetwork:
 
     def deliver_packet(self, packet):
         worker_id, message, origin = packet
-        self.workers[worker_id].core.handle_peer_message(message, origin, self.now)
+        self.workers[worker_id].dispatch_event(PeerFrame(message, origin))
         return message
 
     def deliver_packets(self):
@@ -241,4 +253,4 @@ class FakeNetwork:
     def advance_time(self, duration_s):
         self.now += duration_s
         for worker in self.workers:
-            worker.core.handle_tick(self.now)
+            worker.dispatch_event(Tick())

@@ -106,7 +106,7 @@ def test_invalid_segment_is_rejected(worker, block, generation, position, row_co
 def test_device_refusal_changes_nothing(worker):
     worker.run_step(create_step(CHAIN, TOKENS[:3]))
     worker.send_command(create_step(create_chain([3], 9), [1]))
-    worker.core.handle_run_result(RunResult(DeviceError("no graph"), 0.0), 0.0)
+    worker.dispatch_event(RunResult(DeviceError("no graph"), 0.0))
     assert worker.events.pop().reason == "no graph"
     assert worker.get_states() == {3: (1, 3)}
 

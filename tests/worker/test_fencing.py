@@ -2,8 +2,7 @@ import pytest
 from msgspec.structs import replace
 
 from splitserve.protocol.worker import Hello
-from splitserve.worker.fencing import Origin
-from splitserve.worker.interface import CommandError
+from splitserve.worker.interface import CommandError, Origin
 from tests.worker.core_harness import FakeNetwork, create_chain, create_step
 
 CHAIN = create_chain([0, 1])

@@ -199,7 +199,7 @@ class CommandExecutor:
         self._device.release_recycled_memory()
 
     def _define_layer(self, command: DefineLayer) -> None:
-        if self._core.replica is None:
+        if self._core.replica is None or self._storage.layer_loader is None:
             raise CommandError(self._core.defect or "the worker has no KV pool")
         _check_range("layer", command.layer, self._core.replica.cache.layout.layer_count - 1)
         decode_graph(command.encoded_graph)
@@ -213,7 +213,8 @@ class CommandExecutor:
         definition = LayerDefinition(hash_graph(graph), graph, command.buffers)
         if self._core.layers.definitions.get(command.layer, definition) != definition:
             raise CommandError(f"layer {command.layer} of this KV pool has another definition")
-        self._core.define_layer(command.layer, definition)
+        self._core.layers.define_layer(command.layer, definition)
+        self._storage.layer_loader.handle_change()
 
     def _check_buffer_range(self, handle: str, offset: int, size: int) -> None:
         buffer_size = self._device.list_buffers().get(handle)

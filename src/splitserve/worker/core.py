@@ -1,4 +1,4 @@
-"""The worker's state machine. Messages and the time go in; sends and graph runs come out."""
+"""The worker's state machine. Events and the time go in, and effects come out."""
 
 import math
 
@@ -9,7 +9,9 @@ from splitserve.protocol.worker import (
     AssignLayers,
     ChainedStep,
     Configure,
-    ControlMessage,
+    CopyBlocks,
+    DropBlocks,
+    FetchBlocks,
     Hello,
     Poll,
     Report,
@@ -19,11 +21,28 @@ from splitserve.protocol.worker import (
 )
 from splitserve.tensor.device import KvLayout
 from splitserve.worker.execution.step_queue import StepQueue
-from splitserve.worker.fencing import Membership, Origin
-from splitserve.worker.interface import Effects, KvStorage, MaskJob, RunResult
+from splitserve.worker.fencing import Membership
+from splitserve.worker.interface import (
+    Effect,
+    Event,
+    KvStorage,
+    LoadLayers,
+    MaskFinished,
+    MaskTimedOut,
+    Origin,
+    PeerFrame,
+    PeerUnreachable,
+    RunResult,
+    ScheduleEvent,
+    SendToCoordinator,
+    SendToPeer,
+    StepsDue,
+    StreamDue,
+    Tick,
+)
 from splitserve.worker.kv.blocks import BlockTable
 from splitserve.worker.kv.cache import KvCache
-from splitserve.worker.layers.assignment import LayerDefinition, LayerSet
+from splitserve.worker.layers.assignment import LayerSet
 from splitserve.worker.replica import KvReplica
 
 TICK_INTERVAL_S = 0.02
@@ -35,9 +54,9 @@ _EMPTY_LAYOUT = KvLayout(0, 0, 0, 0, 0)
 
 
 class WorkerCore:
-    """The caller tracks the control connection, and calls `handle_tick` every `TICK_INTERVAL_S`."""
+    """Only `handle_event` has effects. The other public methods serve the caller's requests."""
 
-    def __init__(self, incarnation: int, storage: KvStorage, effects: Effects) -> None:
+    def __init__(self, incarnation: int, storage: KvStorage) -> None:
         self.membership = Membership(incarnation)
         self.replica: KvReplica | None = None
         self.layers = LayerSet(_EMPTY_LAYOUT, 0)  # Those of `replica`.
@@ -45,10 +64,21 @@ class WorkerCore:
         self.served_at = -math.inf  # When it last finished a step or got a KV message.
         self._incarnation = incarnation
         self._storage = storage
-        self._effects = effects
-        self._steps = StepQueue(effects, self.membership, lambda: self.layers)
+        self._effects: list[Effect] = []
+        self._steps = StepQueue(self._effects, self.membership, lambda: self.layers)
         self._probed_by: set[int] = set()
         self._empty_table = BlockTable(_EMPTY_LAYOUT, 1)  # Reported while there is no pool.
+
+    def handle_event(self, event: Event, now: float) -> list[Effect]:
+        """Return the effects that the caller must execute before it passes the next event."""
+        if isinstance(event, RunResult):
+            self._finish_run(event, now)
+        else:
+            self._apply_event(event, now)
+            self._steps.submit_steps(self.replica, now)
+        effects = self._effects.copy()
+        self._effects.clear()
+        return effects
 
     def handle_hello(self, hello: Hello, *, has_coordinator: bool) -> bool:
         """Accept a coordinator or raise `CommandError` or `StaleTermError`.
@@ -85,45 +115,6 @@ class WorkerCore:
             self.layers = LayerSet(layout, self._storage.memory_limit)
             self.replica = KvReplica(self._effects, self.membership, cache)
 
-    def define_layer(self, layer: int, definition: LayerDefinition) -> None:
-        self.layers.define_layer(layer, definition)
-        self._effects.load_layers()
-
-    def handle_control_message(self, message: ControlMessage, now: float) -> None:
-        """Handle a message from the connection with the latest accepted `Hello`."""
-        match message:
-            case Step():
-                self._steps.add_step(message, None, now)
-            case ChainedStep():
-                self._steps.add_chained_step(message, now)
-            case Poll():
-                self._answer_poll(message, now)
-            case Configure():
-                self._apply_configuration(message)
-            case AssignLayers():
-                self._apply_assignment(message)
-            case Scrub():
-                pass  # The checks need the whole device, so the caller runs them.
-            case _ if self.replica:
-                self.replica.handle_command(message, now)
-        self._steps.submit_steps(self.replica, now)
-
-    def handle_peer_message(self, message: PeerMessage, origin: Origin, now: float) -> None:
-        sender = self.membership.find_sender(origin)
-        if sender is None:
-            return
-        match message:
-            case Step():
-                self._steps.add_step(message, origin, now)
-            case StepResult():
-                self._steps.add_source_result(message, sender.worker_id, now)
-            case Ping():
-                self._probed_by.add(sender.worker_id)
-            case _ if self.replica:
-                self.served_at = now
-                self.replica.handle_peer_message(message, sender, origin, now)
-        self._steps.submit_steps(self.replica, now)
-
     def list_blocks(self, request: ListBlocks) -> BlockList:
         if self.replica is None or self.replica.cache.is_restoring:
             return BlockList(self._incarnation, "", 0, b"", [])
@@ -141,35 +132,63 @@ class WorkerCore:
             next_block,
         )
 
-    def handle_run_result(self, result: RunResult, now: float) -> None:
-        """Call `stream_kv` `KV_STREAM_DELAY_S` later."""
+    def _apply_event(self, event: Event, now: float) -> None:
+        match event:
+            case PeerFrame(message, origin):
+                self._apply_peer_message(message, origin, now)
+            case Step():
+                self._steps.add_step(event, None, now)
+            case ChainedStep():
+                self._steps.add_chained_step(event, now)
+            case StreamDue() if self.replica:
+                self.replica.streamer.send_backlog(now)
+            case Poll():
+                self._answer_poll(event, now)
+            case Tick():
+                if self.replica:
+                    self.replica.handle_tick(now)
+                self._steps.handle_tick(now)
+            case MaskFinished(job):
+                self._steps.constraints.finish_job(job)
+            case MaskTimedOut(job):
+                job.is_late = True
+            case CopyBlocks() | DropBlocks() | FetchBlocks() if self.replica:
+                self.replica.handle_command(event, now)
+            case PeerUnreachable(worker_id) if self.replica:
+                self.replica.handle_unreachable(worker_id)
+            case Configure():
+                self._apply_configuration(event)
+            case AssignLayers():
+                self._apply_assignment(event)
+            case Scrub():
+                pass  # The checks need the whole device, so the caller runs them.
+
+    def _apply_peer_message(self, message: PeerMessage, origin: Origin, now: float) -> None:
+        sender = self.membership.find_sender(origin)
+        if sender is None:
+            return
+        match message:
+            case Step():
+                self._steps.add_step(message, origin, now)
+            case StepResult():
+                self._steps.add_source_result(message, sender.worker_id, now)
+            case Ping():
+                self._probed_by.add(sender.worker_id)
+            case _ if self.replica:
+                self.served_at = now
+                self.replica.handle_peer_message(message, sender, origin, now)
+
+    def _finish_run(self, result: RunResult, now: float) -> None:
         self.served_at = now
         self._steps.finish_step(result, self.replica, now)
-        self._steps.submit_steps(self.replica, now)
-
-    def handle_mask_result(self, job: MaskJob, now: float) -> None:
-        self._steps.constraints.finish_job(job)
-        self._steps.submit_steps(self.replica, now)
-
-    def handle_mask_timeout(self, job: MaskJob, now: float) -> None:
-        job.is_late = True
-        self._steps.submit_steps(self.replica, now)
-
-    def stream_kv(self, now: float) -> None:
-        if self.replica:
-            self.replica.streamer.send_backlog(now)
-            self._steps.submit_steps(self.replica, now)
-
-    def handle_tick(self, now: float) -> None:
-        if self.replica:
-            self.replica.handle_tick(now)
-        self._steps.handle_tick(now)
-        self._steps.submit_steps(self.replica, now)
+        if self._steps.has_waiting_steps:  # Checking the next one here would delay the forward.
+            self._effects.append(ScheduleEvent(StepsDue(), 0.0))
+        self._effects.append(ScheduleEvent(StreamDue(), KV_STREAM_DELAY_S))
 
     def _apply_assignment(self, assignment: AssignLayers) -> None:
         if self.replica and self.layers.apply_assignment(assignment):
             self.replica.cache.set_hosted_layers(frozenset(self.layers.hosted))
-            self._effects.load_layers()
+            self._effects.append(LoadLayers())
 
     def _apply_configuration(self, configuration: Configure) -> None:
         is_newer = configuration.version > self.membership.configuration.version
@@ -213,6 +232,6 @@ class WorkerCore:
             residency=bytes(self.layers.residency),
         )
         self._probed_by.clear()
-        self._effects.send_to_coordinator(report)
+        self._effects.append(SendToCoordinator(report))
         for worker_id in sorted(self.membership.peers.keys() & poll.probe):
-            self._effects.send_to_peer(worker_id, Ping())
+            self._effects.append(SendToPeer(worker_id, Ping()))

@@ -1,23 +1,14 @@
 """Fencing: which coordinator and which peers a worker accepts."""
 
-from typing import NamedTuple
-
 from msgspec.structs import replace
 
 from splitserve.protocol.ids import StaleTermError
 from splitserve.protocol.worker import AttachScheduler, Configure, Hello, Member, Step
-from splitserve.worker.interface import CommandError
+from splitserve.worker.interface import CommandError, Origin
 
 _UNCONFIGURED = Configure(
     version=0, epoch=0, worker_id=-1, shard_boundaries=(), members=[], replicas=[], successors=[]
 )
-
-
-class Origin(NamedTuple):
-    """The sender's stamp on a peer's frame."""
-
-    incarnation: int
-    epoch: int
 
 
 class Membership:

@@ -1,14 +1,14 @@
-"""What the I/O-free core needs from a server or a simulator."""
+"""The events that a `WorkerCore` takes, the effects that it returns, and its KV storage."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 from splitserve.protocol.peer import PeerMessage
-from splitserve.protocol.worker import WorkerEvent
+from splitserve.protocol.worker import ControlMessage, WorkerEvent
 from splitserve.tensor.device import Batch, DeviceError
 from splitserve.tensor.grammar import Matcher
 
@@ -22,6 +22,13 @@ class DefectError(Exception):
 
 class CommandError(Exception):
     """The worker refused a request and its state is unchanged."""
+
+
+class Origin(NamedTuple):
+    """The sender's stamp on a peer's frame."""
+
+    incarnation: int
+    epoch: int
 
 
 @dataclass(slots=True)
@@ -65,22 +72,100 @@ class KvStorage(Protocol):
     def erase_kv_page(self, layer: int, block: int, offset: int) -> None: ...
 
 
-class Effects(Protocol):
-    """No method blocks or calls back into the core."""
+# Events
 
-    def send_to_coordinator(self, message: WorkerEvent) -> None: ...
 
-    def send_to_peer(self, worker_id: int, message: PeerMessage) -> bool:
-        """Return False if the message was dropped because there is no connection."""
+@dataclass(slots=True)
+class Tick:
+    """Raised every `TICK_INTERVAL_S`."""
 
-    def submit_run(self, graphs: tuple[str, ...], batch: Batch) -> None:
-        """Queue a run of one graph per layer. Each ends, in order, with `handle_run_result`."""
 
-    def load_layers(self) -> None:
-        """Start to bring the memory into line with `WorkerCore.layers`, and set the residencies."""
+@dataclass(slots=True)
+class PeerFrame:
+    message: PeerMessage
+    origin: Origin
 
-    def submit_mask_job(self, job: MaskJob) -> None:
-        """Start `job`, which ends with `WorkerCore.handle_mask_result`.
 
-        If it is still running after `MASK_TIMEOUT_S`, `handle_mask_timeout` comes first.
-        """
+@dataclass(slots=True)
+class PeerUnreachable:
+    """A `SendToPeer` was dropped, because there is no connection."""
+
+    worker_id: int
+
+
+@dataclass(slots=True)
+class MaskFinished:
+    job: MaskJob
+
+
+@dataclass(slots=True)
+class MaskTimedOut:
+    """The job is still running after `MASK_TIMEOUT_S`."""
+
+    job: MaskJob
+
+
+@dataclass(slots=True)
+class StepsDue:
+    """The device has room for a waiting step."""
+
+
+@dataclass(slots=True)
+class StreamDue:
+    """New KV can be sent to the replicas."""
+
+
+# A `ControlMessage` must come from the latest accepted `Hello` or `AttachScheduler`.
+Event = (
+    Tick
+    | ControlMessage
+    | PeerFrame
+    | PeerUnreachable
+    | RunResult
+    | MaskFinished
+    | MaskTimedOut
+    | StepsDue
+    | StreamDue
+)
+
+# Effects
+
+
+@dataclass(slots=True)
+class SendToCoordinator:
+    message: WorkerEvent
+
+
+@dataclass(slots=True)
+class SendToPeer:
+    worker_id: int
+    message: PeerMessage
+
+
+@dataclass(slots=True)
+class RunGraphs:
+    """Queue a run of one graph per layer. Each run ends, in order, with a `RunResult`."""
+
+    graphs: tuple[str, ...]
+    batch: Batch
+
+
+@dataclass(slots=True)
+class ComputeMask:
+    """Start `job`, which ends with `MaskFinished`."""
+
+    job: MaskJob
+
+
+@dataclass(slots=True)
+class LoadLayers:
+    """Start to make the memory match `WorkerCore.layers`, and set the layers' residencies."""
+
+
+@dataclass(slots=True)
+class ScheduleEvent:
+    event: Event
+    delay_s: float
+
+
+Effect = SendToCoordinator | SendToPeer | RunGraphs | ComputeMask | LoadLayers | ScheduleEvent

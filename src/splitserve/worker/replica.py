@@ -5,8 +5,12 @@ from msgspec.structs import replace
 from splitserve.protocol.peer import KvAck, KvAppend, KvPayload, KvRead, KvReadReply
 from splitserve.protocol.worker import BlockCommand, CopyBlocks, DropBlocks, FetchBlocks, Member
 from splitserve.rpc.pacing import MAX_REQUEST_BYTES
-from splitserve.worker.fencing import Membership, Origin
-from splitserve.worker.interface import Effects
+from splitserve.worker.fencing import Membership
+from splitserve.worker.interface import (
+    Effect,
+    Origin,
+    SendToPeer,
+)
 from splitserve.worker.kv.block_rules import count_range_tokens
 from splitserve.worker.kv.cache import KvCache
 from splitserve.worker.replication.fetch import KvFetcher
@@ -14,7 +18,7 @@ from splitserve.worker.replication.stream import KvStreamer
 
 
 class KvReplica:
-    def __init__(self, effects: Effects, membership: Membership, cache: KvCache) -> None:
+    def __init__(self, effects: list[Effect], membership: Membership, cache: KvCache) -> None:
         self.cache = cache
         self.streamer = KvStreamer(effects, cache)
         self.fetcher = KvFetcher(effects, cache)
@@ -51,7 +55,7 @@ class KvReplica:
         match message:
             case KvAppend() if self.cache.is_well_formed(message.payload):
                 if message.ack_offset:
-                    self._effects.send_to_peer(sender.worker_id, KvAck(message.ack_offset))
+                    self._effects.append(SendToPeer(sender.worker_id, KvAck(message.ack_offset)))
                 self._schedule_write(message.payload, origin)
             case KvAck():
                 self.streamer.handle_ack(sender, message.ack_offset, now)
@@ -60,6 +64,11 @@ class KvReplica:
             case KvReadReply() if self.cache.is_well_formed(message.payload):
                 self._schedule_write(message.payload, origin)
                 self.fetcher.handle_reply(sender, message, now)
+
+    def handle_unreachable(self, worker_id: int) -> None:
+        if peer := self._membership.peers.get(worker_id):
+            self.streamer.handle_unreachable(peer)
+            self.fetcher.handle_unreachable(peer)
 
     def handle_tick(self, now: float) -> None:
         self.streamer.handle_tick(now)
@@ -73,7 +82,7 @@ class KvReplica:
         token_limit = min(read.token_limit, self.cache.count_tokens(layers, MAX_REQUEST_BYTES))
         payload, finished_count = self.cache.read_payload(layers, read.ranges, max(token_limit, 0))
         reply = KvReadReply(read.read_id, payload, finished_count, now)
-        self._effects.send_to_peer(sender.worker_id, reply)
+        self._effects.append(SendToPeer(sender.worker_id, reply))
 
     def _schedule_write(self, payload: KvPayload, origin: Origin) -> None:
         def write_payload() -> None:

@@ -35,13 +35,28 @@ from splitserve.rpc.connection import Connection, RemoteError
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.frame import Envelope
 from splitserve.rpc.tls import Credentials
-from splitserve.tensor.device import Batch, Device, DeviceError
+from splitserve.tensor.device import Device, DeviceError
 from splitserve.worker.commands import CommandExecutor
-from splitserve.worker.core import KV_STREAM_DELAY_S, TICK_INTERVAL_S, WorkerCore
+from splitserve.worker.core import TICK_INTERVAL_S, WorkerCore
 from splitserve.worker.execution.device_thread import DeviceThread, RunnerFactory
 from splitserve.worker.execution.mask_threads import MaskThreads
-from splitserve.worker.fencing import Origin
-from splitserve.worker.interface import CommandError, MaskJob, RunResult
+from splitserve.worker.interface import (
+    CommandError,
+    ComputeMask,
+    Event,
+    LoadLayers,
+    MaskFinished,
+    MaskTimedOut,
+    Origin,
+    PeerFrame,
+    PeerUnreachable,
+    RunGraphs,
+    RunResult,
+    ScheduleEvent,
+    SendToCoordinator,
+    SendToPeer,
+    Tick,
+)
 from splitserve.worker.peers import PeerLinks
 from splitserve.worker.scrubber import Scrubber
 from splitserve.worker.storage import Storage, WorkerDirectory
@@ -72,6 +87,7 @@ class WorkerServer:
     ) -> None:
         self._failure_domain = failure_domain
         self._speed = speed
+        self._loop = asyncio.get_running_loop()
         self._device = device
         self._directory = directory
         self._lease = directory.lease
@@ -79,10 +95,12 @@ class WorkerServer:
         # Members accept frames by incarnation, so workers outside the group must not learn it.
         self._anonymous_endpoint = Endpoint(ToWorker, credentials, incarnation=0)
         self._peers = PeerLinks(self._endpoint)
-        self._core = WorkerCore(self._endpoint.incarnation, device, self)
+        self._core = WorkerCore(self._endpoint.incarnation, device)
         self._runner = create_runner(device, self._handle_run_result)
         self._masks = MaskThreads(
-            device, self._core.handle_mask_result, self._core.handle_mask_timeout
+            device,
+            lambda job, _: self._dispatch_event(MaskFinished(job)),
+            lambda job, _: self._dispatch_event(MaskTimedOut(job)),
         )
         self._storage = storage = Storage(
             device, self._runner, directory, self._anonymous_endpoint, lambda: self._control
@@ -108,7 +126,7 @@ class WorkerServer:
                 tasks.create_task(self._storage.blob_loader.repair_cache(self._device))
                 while True:
                     await asyncio.sleep(TICK_INTERVAL_S)
-                    self._core.handle_tick(time.monotonic())
+                    self._dispatch_event(Tick())
                     self._scrubber.handle_tick()
                     if loader := self._storage.layer_loader:
                         loader.handle_tick()
@@ -132,26 +150,30 @@ class WorkerServer:
 
     # Effects
 
-    def send_to_coordinator(self, message: WorkerEvent) -> None:
+    def _dispatch_event(self, event: Event) -> None:
+        for effect in self._core.handle_event(event, time.monotonic()):
+            match effect:
+                case SendToPeer(worker_id, message):
+                    if not self._peers.send_message(worker_id, message):
+                        self._loop.call_soon(self._dispatch_event, PeerUnreachable(worker_id))
+                case RunGraphs(graphs, batch):
+                    self._runner.submit_run(graphs, batch)
+                case ScheduleEvent():
+                    self._loop.call_later(effect.delay_s, self._dispatch_event, effect.event)
+                case SendToCoordinator():
+                    self._send_to_coordinator(effect.message)
+                case ComputeMask(job):
+                    self._masks.submit_job(job)
+                case LoadLayers() if self._storage.layer_loader:
+                    self._storage.layer_loader.handle_change()
+
+    def _send_to_coordinator(self, message: WorkerEvent) -> None:
         if isinstance(message, Report):  # The core does no I/O, so it knows nothing of the disk.
             message.is_stopping = self._is_stopping
             message.disk_problem = self._storage.problem
             message.disk = self._directory.monitor.get_status()
         if connection := self._scheduler or self._control:
             connection.send_message(message)
-
-    def send_to_peer(self, worker_id: int, message: PeerMessage) -> bool:
-        return self._peers.send_message(worker_id, message)
-
-    def submit_run(self, graphs: tuple[str, ...], batch: Batch) -> None:
-        self._runner.submit_run(graphs, batch)
-
-    def load_layers(self) -> None:
-        if loader := self._storage.layer_loader:
-            loader.handle_change()
-
-    def submit_mask_job(self, job: MaskJob) -> None:
-        self._masks.submit_job(job)
 
     # Handler
 
@@ -177,14 +199,14 @@ class WorkerServer:
         elif envelope.request_id:
             self._start_request(connection, envelope)
         elif self._may_control(connection) and isinstance(message, ControlMessage):
-            self._core.handle_control_message(message, time.monotonic())
+            self._dispatch_event(message)
             if isinstance(message, Configure):
                 self._apply_membership()
             elif isinstance(message, Scrub):
                 self._scrubber.request_scrub()
         elif isinstance(message, PeerMessage):
             origin = Origin(envelope.incarnation, envelope.epoch)
-            self._core.handle_peer_message(message, origin, time.monotonic())
+            self._dispatch_event(PeerFrame(message, origin))
         else:  # A superseded coordinator reconnects, and its `Hello` is checked again.
             connection.close(f"unexpected one-way {type(message).__name__}")
 
@@ -214,11 +236,7 @@ class WorkerServer:
 
     def _handle_run_result(self, result: RunResult) -> None:
         self._last_step_time = time.monotonic()
-        self._core.handle_run_result(result, self._last_step_time)
-        asyncio.get_running_loop().call_later(KV_STREAM_DELAY_S, self._stream_kv)
-
-    def _stream_kv(self) -> None:
-        self._core.stream_kv(time.monotonic())
+        self._dispatch_event(result)
 
     def _handle_defect(self, defect: str) -> None:
         logger.error("this worker serves nothing until it restarts, because %s", defect)

@@ -13,7 +13,11 @@ from dataclasses import dataclass, field
 from splitserve.protocol.worker import ConstraintDelta, MaskStatus
 from splitserve.tensor.device import Batch
 from splitserve.worker.execution.sampling_records import EXPIRY_S, decompress_record
-from splitserve.worker.interface import Effects, MaskJob
+from splitserve.worker.interface import (
+    ComputeMask,
+    Effect,
+    MaskJob,
+)
 from splitserve.worker.kv.step_plan import StepRejectedError
 
 MAX_CONSTRAINT_COUNT = 1024
@@ -36,7 +40,7 @@ class _Constraint:
 
 
 class Constraints:
-    def __init__(self, effects: Effects) -> None:
+    def __init__(self, effects: list[Effect]) -> None:
         self._effects = effects
         self._constraints: OrderedDict[int, _Constraint] = OrderedDict()  # By key, oldest first.
 
@@ -112,7 +116,7 @@ class Constraints:
         new_token_ids = constraint.token_ids[constraint.submitted_count :]
         constraint.job = constraint.job.create_successor(new_token_ids)
         constraint.submitted_count, constraint.is_running = len(constraint.token_ids), True
-        self._effects.submit_mask_job(constraint.job)
+        self._effects.append(ComputeMask(constraint.job))
 
 
 def _merge_tokens(constraint: _Constraint, delta: ConstraintDelta) -> bool:

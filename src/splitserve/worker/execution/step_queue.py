@@ -19,8 +19,15 @@ from splitserve.tensor.device import Batch, DeviceError
 from splitserve.worker.execution.chained_steps import ChainedSteps
 from splitserve.worker.execution.constraints import Constraints
 from splitserve.worker.execution.sampling_records import SamplingRecords, UnknownRecordError
-from splitserve.worker.fencing import Membership, Origin
-from splitserve.worker.interface import Effects, RunResult
+from splitserve.worker.fencing import Membership
+from splitserve.worker.interface import (
+    Effect,
+    Origin,
+    RunGraphs,
+    RunResult,
+    SendToCoordinator,
+    SendToPeer,
+)
 from splitserve.worker.kv.step_plan import StepPlan, StepRejectedError, plan_step
 from splitserve.worker.layers.assignment import LayerSet
 from splitserve.worker.replica import KvReplica
@@ -58,7 +65,7 @@ class _SubmittedStep(NamedTuple):
 
 class StepQueue:
     def __init__(
-        self, effects: Effects, membership: Membership, get_layers: Callable[[], LayerSet]
+        self, effects: list[Effect], membership: Membership, get_layers: Callable[[], LayerSet]
     ) -> None:
         self.step_count = 0
         self.overrun_count = 0
@@ -74,6 +81,10 @@ class StepQueue:
         self._running_since = 0.0
         # With their end times.
         self._finished: deque[tuple[FinishedStep, float]] = deque(maxlen=MAX_FINISHED_STEPS)
+
+    @property
+    def has_waiting_steps(self) -> bool:
+        return bool(self._waiting)
 
     def add_step(self, step: Step, origin: Origin | None, now: float) -> None:
         if not self._membership.is_step_allowed(step, origin):
@@ -231,7 +242,7 @@ class StepQueue:
         self._submitted.append(
             _SubmittedStep(step, stage, origin, plan, mask_positions, replica, arrived_at)
         )
-        self._effects.submit_run(layer_set.list_graphs(stage.layers), plan.batch)
+        self._effects.append(RunGraphs(layer_set.list_graphs(stage.layers), plan.batch))
         return True
 
     def _forward_step(self, submitted: _SubmittedStep, outputs: bytes, now: float) -> None:
@@ -247,17 +258,17 @@ class StepQueue:
             result = StepResult(step.step_id, step.epoch, outputs, trace, logprobs, mask_positions)
             if step.is_chainable and outputs:
                 self._send_to_first_worker(step, replace(result, trace=None, logprobs=None), now)
-            self._effects.send_to_coordinator(result)
+            self._effects.append(SendToCoordinator(result))
             self.constraints.append_outputs(step.constraints, mask_positions, outputs)
         else:
             forwarded = replace(step, inputs=outputs, trace=trace, stage_index=stage.next_index)
-            self._effects.send_to_peer(step.route[stage.next_index], forwarded)
+            self._effects.append(SendToPeer(step.route[stage.next_index], forwarded))
 
     def _send_to_first_worker(self, step: Step, result: StepResult, now: float) -> None:
         if step.route[0] == step.route[-1]:
             self.add_source_result(result, step.route[0], now)
         else:
-            self._effects.send_to_peer(step.route[0], result)
+            self._effects.append(SendToPeer(step.route[0], result))
 
     def _reject_absent_stage(self, step: Step, stage: _Stage) -> None:
         reason = f"layers {stage.layers.start} to {stage.layers.stop - 1} are not all in memory"
@@ -272,7 +283,7 @@ class StepQueue:
         change_count: int = 0,
     ) -> None:
         rejection = StepRejected(step.step_id, step.epoch, code, reason, block_states, change_count)
-        self._effects.send_to_coordinator(rejection)
+        self._effects.append(SendToCoordinator(rejection))
 
 
 def hash_outputs(outputs: bytes, batch: Batch, *, is_sampled: bool) -> bytes:

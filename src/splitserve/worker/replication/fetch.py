@@ -14,7 +14,10 @@ import numpy as np
 from splitserve.protocol.peer import KV_RANGE, KvRead, KvReadReply
 from splitserve.protocol.worker import Member, pack_records
 from splitserve.rpc.pacing import BulkPacer, PacedRequest
-from splitserve.worker.interface import Effects
+from splitserve.worker.interface import (
+    Effect,
+    SendToPeer,
+)
 from splitserve.worker.kv.blocks import MAX_GENERATION
 from splitserve.worker.kv.cache import KvCache
 
@@ -35,7 +38,7 @@ class _RangeFetcher:
 
     def __init__(
         self,
-        effects: Effects,
+        effects: list[Effect],
         cache: KvCache,
         source: Member,
         layers: range,
@@ -77,6 +80,11 @@ class _RangeFetcher:
                 self._pacer.cancel_request(self._reads.pop(read_id).request)
         self._send_reads(now)
 
+    def cancel_reads(self) -> None:
+        """The next tick repeats them."""
+        while self._reads:
+            self._pacer.cancel_request(self._reads.popitem()[1].request)
+
     def _is_incomplete(self, key: _BlockKey) -> bool:
         block, generation = key
         table = self._cache.table
@@ -97,9 +105,7 @@ class _RangeFetcher:
             read = KvRead(
                 next(self._read_ids), (self._layers.start, self._layers.stop), ranges, token_limit
             )
-            if not self._effects.send_to_peer(self._source.worker_id, read):
-                self._pacer.cancel_request(request)
-                return
+            self._effects.append(SendToPeer(self._source.worker_id, read))
             self._reads[read.read_id] = _OpenRead(request, keys)
 
     def _select_blocks(self) -> list[_BlockKey]:
@@ -116,7 +122,7 @@ class _RangeFetcher:
 class KvFetcher:
     """The fetches of one KV pool, whose layer ranges are disjoint."""
 
-    def __init__(self, effects: Effects, cache: KvCache) -> None:
+    def __init__(self, effects: list[Effect], cache: KvCache) -> None:
         self._effects = effects
         self._cache = cache
         self._fetchers: dict[tuple[Member, range], _RangeFetcher] = {}
@@ -145,6 +151,11 @@ class KvFetcher:
     def handle_reply(self, sender: Member, reply: KvReadReply, now: float) -> None:
         if fetcher := self._fetchers.get((sender, range(*reply.payload.layers))):
             fetcher.handle_reply(reply, now)
+
+    def handle_unreachable(self, peer: Member) -> None:
+        for (source, _), fetcher in self._fetchers.items():
+            if source == peer:
+                fetcher.cancel_reads()
 
     def handle_tick(self, now: float) -> None:
         for fetcher in self._fetchers.values():

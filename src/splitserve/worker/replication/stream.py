@@ -12,7 +12,10 @@ import numpy as np
 
 from splitserve.protocol.peer import KV_RANGE, KvAppend, KvPayload
 from splitserve.protocol.worker import KvTarget, Member, pack_records
-from splitserve.worker.interface import Effects
+from splitserve.worker.interface import (
+    Effect,
+    SendToPeer,
+)
 from splitserve.worker.kv.cache import KvCache
 
 ACK_INTERVAL_BYTES = 24 * 2**10  # Also the message size, so a busy stream is acknowledged often.
@@ -24,7 +27,7 @@ ACK_RETRY_S = 0.1
 
 
 class _ReplicaStream:
-    def __init__(self, effects: Effects, cache: KvCache, worker_id: int) -> None:
+    def __init__(self, effects: list[Effect], cache: KvCache, worker_id: int) -> None:
         self._effects = effects
         self._cache = cache
         self._worker_id = worker_id
@@ -81,6 +84,10 @@ class _ReplicaStream:
         is_backlog_long = self._backlog_bytes > self._window_bytes
         return is_backlog_long and self._get_silence(now) <= BACKPRESSURE_TIMEOUT_S
 
+    def reset_window(self) -> None:
+        self._discard_backlog()
+        self._acknowledged_offset = self._requested_offset = self._sent_offset
+
     def _get_silence(self, now: float) -> float:
         is_waiting = self._acknowledged_offset < self._requested_offset
         return now - self._waiting_since if is_waiting else 0.0
@@ -104,9 +111,7 @@ class _ReplicaStream:
                 self._waiting_since = now
             self._requested_offset, self._requested_at = self._sent_offset, now
         message = KvAppend(payload, self._sent_offset if requests_ack else 0)
-        if not self._effects.send_to_peer(self._worker_id, message):
-            self._discard_backlog()
-            self._acknowledged_offset = self._requested_offset = self._sent_offset
+        self._effects.append(SendToPeer(self._worker_id, message))
 
 
 def _split_ranges(ranges: bytes, token_limit: int) -> Iterator[tuple[bytes, int]]:
@@ -127,7 +132,7 @@ def _split_ranges(ranges: bytes, token_limit: int) -> Iterator[tuple[bytes, int]
 class KvStreamer:
     """The streams of one KV pool."""
 
-    def __init__(self, effects: Effects, cache: KvCache) -> None:
+    def __init__(self, effects: list[Effect], cache: KvCache) -> None:
         self._effects = effects
         self._cache = cache
         self._streams: dict[Member, _ReplicaStream] = {}
@@ -155,6 +160,10 @@ class KvStreamer:
     def handle_ack(self, sender: Member, offset: int, now: float) -> None:
         if stream := self._streams.get(sender):
             stream.handle_ack(offset, now)
+
+    def handle_unreachable(self, peer: Member) -> None:
+        if stream := self._streams.get(peer):
+            stream.reset_window()
 
     def handle_tick(self, now: float) -> None:
         for stream in self._streams.values():
