@@ -43,11 +43,11 @@ async def test_key_file_is_reloaded_unless_it_is_invalid(harness, key_file, capl
 
     start_gateway(harness, key_file, "alpha")
     session_id = (await (await harness.post_completion(headers=ALPHA)).json())["id"]
-    await replace_file(key_file, "alpha name=alice team=tax\nbeta", caplog, "reloaded")
+    await replace_file(key_file, "alpha name=alice team=tax\nbeta", caplog, "reloaded --")
     await harness.fetch_json(f"/v1/sessions/{session_id}", headers=ALPHA)
     await replace_file(key_file, "beta\ngamma for carol", caplog, "keys.txt, line 2")
     assert await fetch_statuses() == [200, 200, 401]
-    await replace_file(key_file, "# none", caplog, "reloaded")
+    await replace_file(key_file, "# none", caplog, "reloaded --")
     assert await fetch_statuses() == [401, 401, 401]
 
 
@@ -56,7 +56,7 @@ async def test_certificate_is_reloaded_once_it_matches_its_key(harness, key_file
     url = harness.start_gateway(ssl_cert_file=old.certificate_file, ssl_key_file=old.key_file)
     for path, source, message, trusted in [
         (old.certificate_file, new.certificate_file, "stays in effect", old),
-        (old.key_file, new.key_file, "reloaded", new),
+        (old.key_file, new.key_file, "reloaded --", new),
     ]:
         await replace_file(path, source.read_text(), caplog, message)
         context = ssl.create_default_context(cafile=trusted.ca_file)

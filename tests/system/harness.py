@@ -104,6 +104,15 @@ class Cluster:
         log_file = Path(self.list_nodes()[name]["log_file"])
         return self._processes.enter_context(start_process(command, log_file))
 
+    def switch_to_keyed_gateway(self, port, key_file_text):
+        """Start a gateway with these keys, and send later requests to it as its administrator."""
+        key_file = self.directory / "keys.txt"
+        key_file.write_text(key_file_text)
+        self.gateways, self.api_key = [f"http://127.0.0.1:{port}"], "root"
+        options = f"--port={port}", "--name=keyed", f"--api-key-file={key_file}", "--admin-key=root"
+        self.start_node_copy("gateway-0", *options)
+        wait_until(lambda: is_listening(f"127.0.0.1:{port}"), "the gateway listens")
+
     def restart_worker(self, name, action="restart"):
         """Return once the coordinator has admitted the new process and the cluster is healthy."""
         self.inject_fault("kill", name)

@@ -6,7 +6,7 @@ import signal
 import psutil
 
 from splitserve.protocol.nodes import VERSION
-from tests.system.harness import is_listening, wait_until
+from tests.system.harness import wait_until
 from tests.system.streams import MAX_STALL_S, Stream, create_body
 
 
@@ -38,7 +38,7 @@ def test_failed_nodes_are_named_and_events_outlive_their_gateway(cluster):
     assert f"{standby} is down" in read_events() and "log-2 is unreachable" in read_events()
 
 
-def test_sigterm_loses_no_step_of_a_worker_and_no_stream_of_a_gateway(cluster):
+def test_sigterm_drains_a_worker_and_a_gateway(cluster):
     streams = [Stream(cluster, create_body(seed, 30, 300), gateway_index=1) for seed in range(4)]
     for stream in streams:
         stream.wait_for_position(5)
@@ -57,7 +57,7 @@ def test_sigterm_loses_no_step_of_a_worker_and_no_stream_of_a_gateway(cluster):
 
 
 def test_team_shares_its_cache_and_an_administrator_erases_unread_sessions(
-    create_cluster, reserve_port, tmp_path
+    create_cluster, reserve_port
 ):
     def create_session(secret, user):
         completion = cluster.complete_request(
@@ -74,12 +74,8 @@ def test_team_shares_its_cache_and_an_administrator_erases_unread_sessions(
         ids = [session["id"] for session in page["data"]]
         return ids + list_ids(query, f"&after={page['next']}") if page["next"] else ids
 
-    cluster, port, key_file = create_cluster("--shards=2"), reserve_port(), tmp_path / "keys"
-    key_file.write_text("a name=alice team=tax\nb name=bob team=tax\nc name=carol\n")
-    options = f"--port={port}", "--name=keyed", f"--api-key-file={key_file}", "--admin-key=root"
-    cluster.start_node_copy("gateway-0", *options)
-    wait_until(lambda: is_listening(f"127.0.0.1:{port}"), "the gateway listens")
-    cluster.gateways, cluster.api_key = [f"http://127.0.0.1:{port}"], "root"
+    cluster, keys = create_cluster("--shards=2"), "a name=alice team=tax\nb team=tax\nc"
+    cluster.switch_to_keyed_gateway(reserve_port(), keys)
     ids, cached_counts = zip(*map(create_session, "abca", "xxxy"), strict=True)
     assert [count > 0 for count in cached_counts] == [False, True, False, True]
     assert [read_session(secret, ids[0]) for secret in ("a", "b", "root")] == [200, 404, 404]

@@ -39,10 +39,8 @@ def read_session(cluster, session):
     return [token_id for choice in choices for token_id in choice.get("token_ids") or []]
 
 
-def test_directory_of_an_earlier_release_resumes(stored_sessions, create_cluster):
+def test_directory_of_an_earlier_release_resumes(stored_sessions, create_cluster, reserve_port):
     cluster = create_cluster()
-    listed = cluster.send_request("GET", "/admin/sessions?key=anonymous")[1]["data"]
-    assert {session["id"] for session in listed} == {session["id"] for session in stored_sessions}
     for session in stored_sessions:
         status_code, state = cluster.send_request("GET", f"/v1/sessions/{session['id']}")
         assert status_code == 200, state
@@ -64,3 +62,10 @@ def test_directory_of_an_earlier_release_resumes(stored_sessions, create_cluster
     token_ids = cluster.complete_request(body)["choices"][0]["token_ids"]
     assert_reference_tokens(cluster.model, body, token_ids)
     cluster.wait_for_state("healthy")
+
+    cluster.switch_to_keyed_gateway(reserve_port(), "sample-key name=firm team=tax")
+    paths = [f"/v1/sessions/{session['id']}" for session in stored_sessions]
+    assert {cluster.send_request("GET", path, api_key="sample-key")[0] for path in paths} == {200}
+    _, erasure = cluster.send_request("DELETE", "/admin/sessions?key=firm")
+    assert erasure["deleted_count"] == len(stored_sessions) + 1
+    assert {cluster.send_request("GET", path, api_key="sample-key")[0] for path in paths} == {404}
