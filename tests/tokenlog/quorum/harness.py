@@ -8,6 +8,7 @@ from splitserve.tokenlog.quorum.client import QuorumStore
 from splitserve.tokenlog.quorum.config import NodeConfig, StartMode
 from splitserve.tokenlog.quorum.server import LogNode
 from splitserve.tokenlog.store import KeyRange
+from tests.helpers import wait_until
 
 ALL_KEYS = KeyRange(b"", b"\xff")
 TIMEOUT_S = 20
@@ -50,6 +51,13 @@ class QuorumCluster(contextlib.AsyncExitStack):
         for task in tasks:
             with contextlib.suppress(asyncio.CancelledError):
                 await task
+
+    def get_database_path(self, name):
+        return self.directories[name] / "log-test.sqlite"
+
+    async def wait_for_revision(self, revision):
+        logs = [self.nodes[name].logs["test"] for name in self._tasks]
+        await wait_until(lambda: all(log.status.revision >= revision for log in logs))
 
     async def connect_client(self, cluster_name="test", credentials=None, **options):
         store = QuorumStore(list(self.members.values()), cluster_name, credentials, **options)

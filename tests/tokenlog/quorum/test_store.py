@@ -114,6 +114,7 @@ async def test_silent_leader_is_reported_and_heartbeats_write_nothing(cluster, s
         lambda: all(n.logs["test"].status.promised.number for n in cluster.nodes.values())
     )
     await store.get_member_health()
+    await wait_until(lambda: all(node._knows_all_logs() for node in cluster.nodes.values()))
     files = get_written_files()
     vacancy = asyncio.create_task(store.wait_for_vacancy())
     await asyncio.sleep(1.5)

@@ -7,8 +7,11 @@ import msgspec
 
 from splitserve.tokenlog.quorum.database import Database, Disk
 from splitserve.tokenlog.quorum.history import History
+from splitserve.tokenlog.quorum.integrity import (
+    DamageError,
+)
 from splitserve.tokenlog.quorum.messages import Entries, FetchEntries, FetchRows, Rows, SendFunction
-from splitserve.tokenlog.quorum.rows import FIRST_KEY, DamageError
+from splitserve.tokenlog.quorum.rows import FIRST_KEY
 from splitserve.tokenlog.quorum.state import DurableState, Entry, Position
 
 FETCH_TIMEOUT_S = 0.2
@@ -62,9 +65,13 @@ class CatchUp:
     def is_copying(self) -> bool:
         return self._copy is not None
 
-    def request_data(self, applied: Position, is_damaged: bool, now: float) -> None:
+    def request_data(
+        self, applied: Position, committed: Position, is_damaged: bool, now: float
+    ) -> None:
         """Send the next request, unless one is in flight."""
-        if applied != self._requested_position and not self._copy:
+        if applied != self._requested_position:
+            if self._copy:  # A slow peer had the entries after all.
+                self.cancel_copy(now)
             self._requested_position, self._retry_at = applied, now
             self._refusing_peers.clear()
         if now < self._retry_at or not self._peer_names:
@@ -77,7 +84,7 @@ class CatchUp:
             self._copy_deadline = now + COPY_PROGRESS_TIMEOUT_S
         else:
             for name in self._peer_names:  # An election must not wait for a silent peer.
-                self._send(name, FetchEntries(applied))
+                self._send(name, FetchEntries(applied, committed))
             return
         self._send(self._peer_names[0], self._copy_request)
 

@@ -15,7 +15,7 @@ from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.tls import Credentials, require_credentials
 from splitserve.tokenlog.quorum import messages
 from splitserve.tokenlog.quorum.leader import QuorumWriter
-from splitserve.tokenlog.quorum.links import NodeLink, NodeLinks, Query
+from splitserve.tokenlog.quorum.links import STATUS_INTERVAL_S, NodeLink, NodeLinks, Query
 from splitserve.tokenlog.quorum.reads import PagedRead, find_confirmed_page
 from splitserve.tokenlog.space import StoreUsage
 from splitserve.tokenlog.store import (
@@ -31,7 +31,6 @@ from splitserve.tokenlog.store import (
 logger = logging.getLogger(__name__)
 
 LEADER_TIMEOUT_S = 0.15
-STATUS_INTERVAL_S = 1.0
 HEALTH_TIMEOUT_S = 0.35
 READ_TIMEOUT_S = 3.0
 RESEND_INTERVAL_S = 0.5

@@ -2,42 +2,25 @@
 
 import contextlib
 import sqlite3
-from collections.abc import Iterator
-from typing import Any, Protocol, TypeVar
+from typing import Any, Protocol
 
 import msgspec
 
-from splitserve.tokenlog.quorum import rows
-from splitserve.tokenlog.quorum.rows import DamageError, RowTable, compute_checksum
+from splitserve.tokenlog.quorum import blobs, rows
+from splitserve.tokenlog.quorum.integrity import (
+    append_checksum,
+    verify_row,
+)
+from splitserve.tokenlog.quorum.rows import RowTable
 from splitserve.tokenlog.quorum.state import DurableState, Entry
 from splitserve.tokenlog.store import Item, Put
 
 _SCHEMA = """
 CREATE TABLE state (id INTEGER PRIMARY KEY, body BLOB, checksum INTEGER);
-CREATE TABLE entries (revision INTEGER PRIMARY KEY, body BLOB, checksum INTEGER);
+CREATE TABLE entries (revision INTEGER PRIMARY KEY, blob_id INTEGER, checksum INTEGER);
 """
-_DISK_ERROR_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN)
 
 UndoRecord = dict[bytes, Item | None]  # By key: the item before an entry, or None if it was absent.
-ValueT = TypeVar("ValueT")
-
-
-class DiskError(Exception):
-    """A write failed, and the stored data is still intact."""
-
-
-@contextlib.contextmanager
-def classify_errors() -> Iterator[None]:
-    """Convert the errors of SQLite and of the file system to `DiskError` and `DamageError`."""
-    try:
-        yield
-    except OSError as error:
-        raise DiskError(str(error)) from error
-    except (sqlite3.Error, UnicodeDecodeError) as error:  # A message can quote a corrupt schema.
-        code = getattr(error, "sqlite_errorcode", 0)
-        if code & 0xFF in _DISK_ERROR_CODES and code != sqlite3.SQLITE_IOERR_READ:
-            raise DiskError(str(error)) from error
-        raise DamageError(f"SQLite reports: {error}"[:100]) from error
 
 
 class Database:
@@ -45,8 +28,9 @@ class Database:
 
     def __init__(self, connection: sqlite3.Connection) -> None:
         self.connection = connection
+        self._blobs = blobs.BlobTable(connection)
         if not connection.execute("SELECT 1 FROM sqlite_master").fetchall():
-            connection.executescript("BEGIN;" + _SCHEMA + rows.SCHEMA)
+            connection.executescript("BEGIN;" + _SCHEMA + rows.SCHEMA + blobs.SCHEMA)
             self.state, self.rows = DurableState(), RowTable(connection, 0)
             self.rows.create_chain()
             self._commit_state()
@@ -76,22 +60,26 @@ class Database:
         return undo
 
     def store_entry(self, entry: Entry) -> None:
-        row = (entry.position.revision, *_encode_row(entry))
-        self.connection.execute("REPLACE INTO entries VALUES (?, ?, ?)", row)
+        fields = entry.position.revision, self._blobs.insert_blob(msgspec.msgpack.encode(entry))
+        self.connection.execute("INSERT INTO entries VALUES (?, ?, ?)", append_checksum(fields))
 
     def read_entries(self) -> list[Entry]:
-        cursor = self.connection.execute("SELECT body, checksum FROM entries ORDER BY revision")
-        return [_decode_row(row, Entry) for row in cursor.fetchall()]
+        entry_rows = map(verify_row, self.connection.execute("SELECT * FROM entries").fetchall())
+        bodies = (self._blobs.read_blob(blob_id) for _, blob_id in entry_rows)
+        return [msgspec.msgpack.decode(body, type=Entry) for body in bodies]
 
     def delete_entries(self, end_revision: int) -> None:
-        condition = "FROM entries WHERE revision < ?"
-        if self.connection.execute(f"SELECT 1 {condition} LIMIT 1", (end_revision,)).fetchall():
-            self.connection.execute(f"DELETE {condition}", (end_revision,))
+        cursor = self.connection.execute(
+            "SELECT * FROM entries WHERE revision < ?", (end_revision,)
+        )
+        for revision, blob_id in map(verify_row, cursor.fetchall()):
+            self.connection.execute("DELETE FROM entries WHERE revision = ?", (revision,))
+            self._blobs.erase_blob(blob_id)
 
     def read_stored_state(self) -> tuple[DurableState, int]:
         """Return the synced state and the digest of the synced rows."""
-        row = self.connection.execute("SELECT body, checksum FROM state WHERE id = 0").fetchone()
-        return _decode_row(row, tuple[DurableState, int])
+        _, body = verify_row(self.connection.execute("SELECT * FROM state WHERE id = 0").fetchone())
+        return msgspec.msgpack.decode(body, type=tuple[DurableState, int])
 
     def sync_changes(self) -> bool:
         """Return whether there was anything to write."""
@@ -121,7 +109,8 @@ class Database:
 
     def _commit_state(self) -> None:
         content = self.state, self.rows.digest
-        self.connection.execute("REPLACE INTO state VALUES (0, ?, ?)", _encode_row(content))
+        row = append_checksum((0, msgspec.msgpack.encode(content)))
+        self.connection.execute("REPLACE INTO state VALUES (?, ?, ?)", row)
         self.connection.commit()
         self._synced = content
 
@@ -141,14 +130,3 @@ class Disk(Protocol):
 
     def release_reserve(self) -> None:
         """Free the space that is reserved for deletions on a full disk."""
-
-
-def _encode_row(value: object) -> tuple[bytes, int]:
-    body = msgspec.msgpack.encode(value)
-    return body, compute_checksum(body)
-
-
-def _decode_row(row: Any, value_type: type[ValueT]) -> ValueT:
-    if row is None or compute_checksum(row[0]) != row[1]:
-        raise DamageError("the state or a recent entry is missing or has a wrong checksum")
-    return msgspec.msgpack.decode(row[0], type=value_type)

@@ -15,8 +15,12 @@ import filelock
 import msgspec
 
 from splitserve.errors import UserError
-from splitserve.tokenlog.quorum.database import Database, DiskError, classify_errors
-from splitserve.tokenlog.quorum.rows import DamageError
+from splitserve.tokenlog.quorum.database import Database
+from splitserve.tokenlog.quorum.integrity import (
+    DamageError,
+    DiskError,
+    classify_errors,
+)
 from splitserve.tokenlog.quorum.state import DurableState, Position, Term
 from splitserve.tokenlog.store import Item
 
@@ -25,6 +29,7 @@ logger = logging.getLogger(__name__)
 # This log has no entries. Its recovery shows that the node knows the names of all other logs.
 NODE_LOG_NAME = ""
 RESERVE_BYTES = 32 * 2**20  # A deletion needs space in the WAL before it frees any.
+PAGE_SIZE = 1024  # A commit changes a few bytes in each of many pages, and writes them whole.
 IMPORT_BATCH_SIZE = 4096
 # --force-new-cluster skips more revisions and terms than any other directory can have used.
 FORCED_REVISION_STEP = 2**40
@@ -79,7 +84,13 @@ class LogFiles:
 
     def open_database(self) -> Database:
         self.delete_copy()
-        return self._open_file(self.path)
+        try:
+            with classify_errors():
+                return self._open_file(self.path)
+        except DiskError:
+            self.close()
+            self.release_reserve()
+            return self._open_file(self.path)
 
     def create_copy(self) -> Database:
         self._delete_copy_files()
@@ -110,6 +121,7 @@ class LogFiles:
         connection = self._connections[path] = sqlite3.connect(path)
         connection.executescript(
             f"""
+            PRAGMA page_size = {PAGE_SIZE};
             PRAGMA locking_mode = EXCLUSIVE;  -- Keeps the WAL's index in memory, not in a file.
             PRAGMA journal_mode = WAL;
             PRAGMA synchronous = FULL;
@@ -119,7 +131,7 @@ class LogFiles:
             PRAGMA temp_store = MEMORY;
             PRAGMA cache_size = -65536;
             -- All nodes write the same pages, and must not pause for a checkpoint together.
-            PRAGMA wal_autocheckpoint = {random.randrange(500, 1000)};
+            PRAGMA wal_autocheckpoint = {random.randrange(2000, 4000)};
             """
         )
         database = Database(connection)

@@ -13,7 +13,7 @@ from splitserve.tokenlog.quorum.state import (
 
 # A peer that was away for longer, such as for more than a reboot, must copy the whole log.
 MAX_AGE_S = 900.0
-MAX_BYTE_COUNT = 512 * 2**20
+MAX_BYTE_COUNT = 256 * 2**20
 MAX_UNDO_ENTRY_COUNT = 3000  # Bounds the work of one read. At least 30 s of commits.
 
 

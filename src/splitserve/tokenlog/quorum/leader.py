@@ -102,7 +102,9 @@ class QuorumWriter:
             self._progress.notify_waiters()
 
     def _send_heartbeat(self) -> None:
-        self._links.broadcast_message(self._heartbeat)
+        # A leader that reaches only a minority must not keep a standby from its quorum.
+        if self._links.has_responsive_quorum():
+            self._links.broadcast_message(self._heartbeat)
         interval_s = self._heartbeat.timeout_s / HEARTBEATS_PER_TIMEOUT
         self._timer: asyncio.TimerHandle = asyncio.get_running_loop().call_later(
             interval_s, self._send_heartbeat

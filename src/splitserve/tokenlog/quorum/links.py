@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import TypeVar
 
@@ -12,6 +13,8 @@ from splitserve.rpc.frame import Envelope
 from splitserve.tokenlog.quorum.messages import NodeStatus, OpenLog, QueryResponse, Vote
 from splitserve.tokenlog.quorum.state import get_quorum_size
 from splitserve.tokenlog.quorum.transport import send_or_drop
+
+STATUS_INTERVAL_S = 0.5
 
 ResponseT = TypeVar("ResponseT")
 
@@ -67,6 +70,10 @@ class NodeLinks(ChangeNotifier):
     def get_voters(self) -> list[NodeStatus]:
         return [status for status in self.get_statuses().values() if status.replica.is_voter]
 
+    def has_responsive_quorum(self) -> bool:
+        start_time = time.monotonic() - 3 * STATUS_INTERVAL_S
+        return sum(link.responded_at > start_time for link in self.links) >= self.quorum_size
+
     def get_term_number(self) -> int:
         return max(status.replica.promised.number for status in self.get_voters())
 
@@ -108,6 +115,7 @@ class NodeLink:
         self.connection: Connection | None = None
         self.status: NodeStatus | None = None  # None while disconnected.
         self.failure_reason = ""
+        self.responded_at = 0.0
         self._owner = owner
 
     def record_failure(self, reason: str) -> None:
@@ -119,6 +127,7 @@ class NodeLink:
         connection.send_message(OpenLog(self._owner.log_name))
 
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
+        self.responded_at = time.monotonic()
         if isinstance(envelope.message, NodeStatus):
             self.status, self.name = envelope.message, envelope.message.name
         self._owner.dispatch_response(self.name, envelope.message)

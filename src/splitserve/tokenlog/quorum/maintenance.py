@@ -10,7 +10,8 @@ SYNC_INTERVAL_S = 1.0
 # value can remain in one, and then in the WAL, so these two intervals add up to the erasure delay.
 STORED_ENTRY_AGE_S = 15.0
 MAX_TRUNCATE_INTERVAL_S = 20.0
-SCRUB_PAUSE_S = 30.0  # Between two passes. During a pass, each tick verifies one page.
+SCRUB_PAGE_INTERVAL_S = 0.25
+SCRUB_PAUSE_S = 30.0  # Between two passes.
 
 
 class Maintenance:
@@ -32,6 +33,7 @@ class Maintenance:
             while now - self._revision_samples[0][0] > STORED_ENTRY_AGE_S:
                 database.delete_entries(self._revision_samples.popleft()[1] + 1)
             database.sync_changes()
-        if now >= self._scrub_at and database.rows.scrub_page():
-            self._scrub_at = now + SCRUB_PAUSE_S
+        if now >= self._scrub_at:
+            is_complete = database.rows.scrub_page()
+            self._scrub_at = now + (SCRUB_PAUSE_S if is_complete else SCRUB_PAGE_INTERVAL_S)
             database.read_stored_state()

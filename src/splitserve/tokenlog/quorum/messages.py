@@ -130,6 +130,7 @@ class Report(Message):
 
 class FetchEntries(Message):
     after: Position
+    committed: Position  # The receiver may hold this entry without knowing that it is committed.
 
 
 class Entries(Message):

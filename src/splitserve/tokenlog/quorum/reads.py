@@ -10,6 +10,9 @@ import msgspec
 
 from splitserve.tokenlog.quorum.database import Database
 from splitserve.tokenlog.quorum.history import History
+from splitserve.tokenlog.quorum.integrity import (
+    compute_checksum,
+)
 from splitserve.tokenlog.quorum.messages import (
     Follow,
     FollowResult,
@@ -19,7 +22,7 @@ from splitserve.tokenlog.quorum.messages import (
     ReadResult,
     RevisionUnavailable,
 )
-from splitserve.tokenlog.quorum.rows import PAGE_BYTE_COUNT, PAGE_ITEM_COUNT, compute_checksum
+from splitserve.tokenlog.quorum.rows import PAGE_BYTE_COUNT, PAGE_ITEM_COUNT
 from splitserve.tokenlog.store import Item, KeyRange
 
 MAX_RANGES_PER_READ = 128

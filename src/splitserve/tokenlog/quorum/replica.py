@@ -10,12 +10,16 @@ from collections.abc import Callable, Hashable, Iterator, Sequence
 from splitserve.protocol.message import Message
 from splitserve.tokenlog.quorum import messages
 from splitserve.tokenlog.quorum.catch_up import CatchUp, serve_entries, serve_rows
-from splitserve.tokenlog.quorum.database import Database, Disk, DiskError, classify_errors
+from splitserve.tokenlog.quorum.database import Database, Disk
 from splitserve.tokenlog.quorum.history import History
+from splitserve.tokenlog.quorum.integrity import (
+    DamageError,
+    DiskError,
+    classify_errors,
+)
 from splitserve.tokenlog.quorum.maintenance import Maintenance
 from splitserve.tokenlog.quorum.reads import serve_query
 from splitserve.tokenlog.quorum.recovery import Recovery, merge_target
-from splitserve.tokenlog.quorum.rows import DamageError
 from splitserve.tokenlog.quorum.state import DurableState, Entry, Position
 from splitserve.tokenlog.store import MemberState
 
@@ -24,6 +28,7 @@ logger = logging.getLogger(__name__)
 TICK_INTERVAL_S = 0.1
 GOSSIP_INTERVAL_S = 1.0
 QUERY_TIMEOUT_S = 3.0
+DISK_ERROR_DURATION_S = 3.0  # A failed write is retried sooner, so a lasting error stays reported.
 MAX_QUERY_COUNT = 1024
 MAX_BUFFERED_ENTRY_COUNT = 32
 
@@ -64,6 +69,7 @@ class Replica:
             maxlen=MAX_QUERY_COUNT
         )
         self._damage = self._disk_error = ""
+        self._disk_error_at = 0.0
         self._is_backing_off = False
         self._gossip_at, self._gossiped = 0.0, Position()
         self._open_database(now)
@@ -96,7 +102,7 @@ class Replica:
 
     def handle_message(self, sender: Hashable, message: Message, now: float) -> None:
         """`sender` is the peer's name for a `PeerResponse`."""
-        with self._handle_storage_errors():
+        with self._handle_storage_errors(now):
             match message:
                 case messages.Prepare() if self.is_voter:
                     self._database.update_state(promised=max(self.state.promised, message.term))
@@ -112,6 +118,8 @@ class Replica:
 
     def handle_tick(self, now: float) -> None:
         self._is_backing_off = False
+        if now - self._disk_error_at > DISK_ERROR_DURATION_S:
+            self._disk_error = ""
         self._history.evict_entries(now)
         while self._queries and self._queries[0][0] < now:
             self._queries.popleft()
@@ -122,17 +130,17 @@ class Replica:
             self._gossip_at, self._gossiped = now + GOSSIP_INTERVAL_S, self.state.applied
             self._send_to_peers(messages.Commit(self.state.applied))
         if not self._damage:
-            with self._handle_storage_errors():
+            with self._handle_storage_errors(now):
                 self.maintenance.run_due_tasks(self._database, now)
 
     def finish_batch(self, now: float) -> None:
         """Make the batch's votes durable with one sync, and send them."""
-        with self._handle_storage_errors():
+        with self._handle_storage_errors(now):
             if not self._is_backing_off:
                 self._advance_recovery(now)
                 self._vote_on_pending_accept()
-            if self._unsynced_replies and self._database.sync_changes():
-                self._disk_error = ""
+            if self._unsynced_replies:
+                self._database.sync_changes()
             for destination, reply in self._unsynced_replies:
                 self._send(destination, reply)
             self._unsynced_replies.clear()
@@ -141,16 +149,18 @@ class Replica:
                 if self._catch_up.is_copying:
                     self._catch_up.cancel_copy(now)
             elif not self._is_backing_off:
-                self._catch_up.request_data(self.state.applied, bool(self._damage), now)
+                self._catch_up.request_data(
+                    self.state.applied, self._committed, bool(self._damage), now
+                )
 
-    def serve_next_query(self) -> bool:
+    def serve_next_query(self, now: float) -> bool:
         """Answer at most one query, so that votes can go between two. Return False if none can."""
         if not self.is_voter:
             return False
         for index, (_, sender, query) in enumerate(self._queries):
             if query.revision <= self.state.applied.revision:
                 del self._queries[index]
-                with self._handle_storage_errors():
+                with self._handle_storage_errors(now):
                     self._send(sender, serve_query(query, self._database, self._history))
                 return True
         return False
@@ -161,7 +171,7 @@ class Replica:
                 self._database = self._disk.open_database()
         except DamageError as error:  # The node counts as empty, and keeps the file until repaired.
             self._database, self._damage = Database(sqlite3.connect(":memory:")), str(error)
-        with self._handle_storage_errors():
+        with self._handle_storage_errors(now):
             self._history.restore_entries(self._database.read_entries(), self.state.applied, now)
 
     def _handle_accept(self, sender: Hashable, accept: messages.Accept, now: float) -> None:
@@ -221,6 +231,7 @@ class Replica:
             case messages.Report() if self._recovery:
                 self._recovery.add_report(str(sender), message)
             case messages.FetchEntries():
+                self._learn_commit(message.committed, now)
                 if entries := serve_entries(message, self._database, self._history):
                     self._send(sender, entries)
             case messages.FetchRows():  # A damaged node still serves its intact pages.
@@ -234,7 +245,7 @@ class Replica:
                 with self._handle_copy_errors(now):
                     if self._catch_up.add_rows(message, self.state, now):
                         self._database, self._history = self._disk.install_copy(), History()
-                        self._damage = self._disk_error = ""
+                        self._damage = ""
 
     def _advance_recovery(self, now: float) -> None:
         if not self._recovery:
@@ -253,7 +264,7 @@ class Replica:
             self._send(name, message)
 
     @contextlib.contextmanager
-    def _handle_storage_errors(self) -> Iterator[None]:
+    def _handle_storage_errors(self, now: float) -> Iterator[None]:
         """Return to the synced state, on which every vote that was sent rests."""
         try:
             with classify_errors():
@@ -265,7 +276,7 @@ class Replica:
             if isinstance(error, DamageError):
                 self._damage = self._damage or str(error)
             else:
-                self._disk_error, self._is_backing_off = str(error), True
+                self._disk_error, self._disk_error_at, self._is_backing_off = str(error), now, True
                 self._disk.release_reserve()
 
     @contextlib.contextmanager
@@ -277,4 +288,4 @@ class Replica:
             logger.warning("the copy of the log failed, and will restart: %s", error)
             self._catch_up.cancel_copy(now)
             if isinstance(error, DiskError):
-                self._disk_error = str(error)
+                self._disk_error, self._disk_error_at = str(error), now

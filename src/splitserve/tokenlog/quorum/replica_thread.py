@@ -13,8 +13,10 @@ from typing import Protocol
 
 from splitserve.errors import UserError
 from splitserve.protocol.message import Message
-from splitserve.tokenlog.quorum.database import DiskError
 from splitserve.tokenlog.quorum.directory import LogFiles
+from splitserve.tokenlog.quorum.integrity import (
+    DiskError,
+)
 from splitserve.tokenlog.quorum.messages import Accept, ReplicaStatus
 from splitserve.tokenlog.quorum.replica import TICK_INTERVAL_S, Replica
 from splitserve.tokenlog.quorum.state import estimate_size
@@ -94,7 +96,9 @@ class ReplicaThread:
                     replica.finish_batch(now)
                     self.used_bytes = replica.maintenance.used_bytes
                     self.reusable_bytes = replica.maintenance.reusable_bytes
-                timeout_s = 0 if replica.serve_next_query() else max(tick_at - time.monotonic(), 0)
+                timeout_s = (
+                    0 if replica.serve_next_query(now) else max(tick_at - time.monotonic(), 0)
+                )
                 self._publish_output(replica.get_status())
 
     def _publish_output(self, status: ReplicaStatus) -> None:

@@ -8,9 +8,13 @@ import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
-import msgspec
-import xxhash
-
+from splitserve.tokenlog.quorum.blobs import BlobTable
+from splitserve.tokenlog.quorum.integrity import (
+    DamageError,
+    append_checksum,
+    compute_checksum,
+    verify_row,
+)
 from splitserve.tokenlog.store import Item
 
 SCHEMA = """
@@ -18,7 +22,6 @@ CREATE TABLE links (
     key BLOB PRIMARY KEY, next_key BLOB, revision INTEGER, value_id INTEGER, item_checksum INTEGER,
     checksum INTEGER
 ) WITHOUT ROWID;
-CREATE TABLE item_values (id INTEGER PRIMARY KEY, value BLOB);
 """
 FIRST_KEY = b"\0"  # The empty key is the head of the chain.
 # A page is the work between two commits, so these limits bound the delay of a vote.
@@ -26,27 +29,19 @@ PAGE_ITEM_COUNT = 256
 PAGE_BYTE_COUNT = 256 * 1024
 
 
-class DamageError(Exception):
-    """The stored data is corrupt."""
-
-
 class _Link(NamedTuple):
     key: bytes
     next_key: bytes | None
     revision: int = 0
-    value_id: int | None = None
+    value_id: int = 0
     item_checksum: int = 0
-
-
-def compute_checksum(value: object) -> int:
-    """Return 63 bits, which fit SQLite's integers. The checksum covers types as well as values."""
-    return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(value)) >> 1
 
 
 class RowTable:
     def __init__(self, connection: sqlite3.Connection, digest: int) -> None:
         self.digest = digest  # The XOR of the checksums of all items.
         self._connection = connection
+        self._blobs = BlobTable(connection)
         self._scrub_key = FIRST_KEY
         self._scrub_digest = 0  # Of the items before `_scrub_key`.
 
@@ -77,13 +72,12 @@ class RowTable:
         old_items = list(map(self._read_item, old_links))
         for link in old_links:
             self._connection.execute("DELETE FROM links WHERE key = ?", (link.key,))
-            self._connection.execute("DELETE FROM item_values WHERE id = ?", (link.value_id,))
+            self._blobs.erase_blob(link.value_id)
             self._toggle_digests(link)
         next_key = (old_links[-1] if old_links else predecessor).next_key
         links = []
         for item in reversed(items):
-            query = "INSERT INTO item_values (value) VALUES (?)"
-            value_id = self._connection.execute(query, (item.value,)).lastrowid
+            value_id = self._blobs.insert_blob(item.value)
             links.append(_Link(item.key, next_key, item.revision, value_id, compute_checksum(item)))
             self._toggle_digests(links[-1])
             next_key = item.key
@@ -134,17 +128,13 @@ class RowTable:
             key = link.next_key
 
     def _read_item(self, link: _Link) -> Item:
-        query = "SELECT value FROM item_values WHERE id = ?"
-        row = self._connection.execute(query, (link.value_id,)).fetchone()
-        if row is None:
-            raise DamageError(f"the value of key {link.key!r} is missing")
-        item = Item(link.key, row[0], link.revision)
+        item = Item(link.key, self._blobs.read_blob(link.value_id), link.revision)
         if compute_checksum(item) != link.item_checksum:
             raise DamageError(f"the value of key {link.key!r} has a wrong checksum")
         return item
 
     def _write_links(self, links: Iterable[_Link]) -> None:
-        rows = ((*link, compute_checksum(link)) for link in links)
+        rows = map(append_checksum, links)
         self._connection.executemany("REPLACE INTO links VALUES (?, ?, ?, ?, ?, ?)", rows)
 
     def _toggle_digests(self, link: _Link) -> None:
@@ -153,9 +143,5 @@ class RowTable:
             self._scrub_digest ^= link.item_checksum
 
 
-def _verify_link(row: Any) -> _Link:
-    if row is None:
-        raise DamageError("a row is missing")
-    if compute_checksum(row[:-1]) != row[-1]:
-        raise DamageError("a row has a wrong checksum")
-    return _Link(*row[:-1])
+def _verify_link(row: tuple[Any, ...] | None) -> _Link:
+    return _Link(*verify_row(row))

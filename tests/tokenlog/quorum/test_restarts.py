@@ -1,0 +1,190 @@
+"""Nodes that return with current, old, empty, damaged and foreign directories."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from splitserve.errors import UserError
+from splitserve.tokenlog.quorum import history
+from splitserve.tokenlog.quorum.config import StartMode
+from splitserve.tokenlog.quorum.directory import has_data, import_log
+from splitserve.tokenlog.store import Put
+from tests.helpers import flip_bit
+from tests.tokenlog.quorum.harness import (
+    QuorumCluster,
+    read_all,
+    wait_for_health,
+    wait_until_healthy,
+)
+
+pytestmark = pytest.mark.timeout(60)
+
+CONTENT = {b"%04d" % index: bytes([index % 256]) * index for index in range(700)}
+
+
+async def write_content(store):
+    writer = await store.start_term("a")
+    puts = [Put(key, value) for key, value in CONTENT.items()]
+    for offset in range(0, len(puts), 100):
+        await writer.commit_transaction(puts[offset : offset + 100])
+    return writer
+
+
+async def read_as_new_leader(store):
+    return await read_all(store, (await store.start_term("b")).revision)
+
+
+async def wait_for_detail(store, text):
+    await wait_for_health(store, lambda members: any(text in item.detail for item in members))
+
+
+async def assert_no_election(store):
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(store.start_term("b"), 0.4)
+
+
+@pytest.mark.parametrize("fault", ["old", "empty", "not a database", "truncated"])
+async def test_cluster_restart_with_one_bad_directory(cluster, store, fault):
+    """Only the bad node and one other have the acknowledged content."""
+    path = cluster.get_database_path("log-0")
+    await cluster.stop_nodes("log-0")
+    old_image = path.read_bytes()
+    cluster.start_nodes("log-0")
+    await wait_until_healthy(store)
+    await cluster.stop_nodes("log-2")
+    await write_content(store)
+    await cluster.stop_nodes()
+    if fault == "empty":
+        shutil.rmtree(path.parent)
+    else:
+        images = {"not a database": b"x" * 8192, "truncated": path.read_bytes()[:40960]}
+        path.write_bytes(images.get(fault, old_image))
+
+    cluster.start_nodes("log-0", "log-2")
+    await wait_for_detail(store, "compare its data with log-1")
+    await assert_no_election(store)
+    cluster.start_nodes("log-1")
+    await wait_until_healthy(store)
+    await cluster.stop_nodes("log-1")
+    assert await read_as_new_leader(store) == CONTENT
+
+
+@pytest.mark.parametrize("has_history", [True, False])
+async def test_node_copies_the_log_only_if_its_entries_are_evicted(
+    cluster, store, monkeypatch, has_history
+):
+    if not has_history:
+        monkeypatch.setattr(history, "MAX_BYTE_COUNT", 100_000)
+    await cluster.stop_nodes("log-0")
+    inode = cluster.get_database_path("log-0").stat().st_ino
+    writer, expected = await write_content(store), dict(CONTENT)
+    cluster.start_nodes("log-0")
+    rejoining = asyncio.create_task(wait_until_healthy(store))
+    while not rejoining.done():
+        key = b"%04d" % (writer.revision * 97 % 800)
+        expected[key] = b"%d" % writer.revision
+        await writer.commit_transaction([Put(key, expected[key])])
+        await asyncio.sleep(0.005)
+    await rejoining
+    assert (cluster.get_database_path("log-0").stat().st_ino == inode) == has_history
+    await cluster.stop_nodes("log-1")
+    assert await read_as_new_leader(store) == expected
+
+
+async def test_empty_nodes_need_create(tmp_path):
+    async with QuorumCluster(tmp_path) as cluster:
+        cluster.start_nodes()
+        store = await cluster.connect_client()
+        await wait_for_detail(store, "--create")
+        await assert_no_election(store)
+        await cluster.stop_nodes("log-0")
+        cluster.start_nodes("log-0", mode=StartMode.CREATE)
+        await wait_until_healthy(store)
+
+
+async def test_trust_directory_ends_the_wait_for_a_missing_node(cluster, store):
+    await write_content(store)
+    await cluster.stop_nodes("log-0", "log-1")
+    cluster.start_nodes("log-0")
+    await wait_for_detail(store, "--trust-directory")
+    await cluster.stop_nodes("log-0")
+    cluster.start_nodes("log-0", mode=StartMode.TRUST_DIRECTORY)
+    assert await read_as_new_leader(store) == CONTENT
+
+
+async def test_two_lost_directories_need_force_new_cluster(cluster, store):
+    await cluster.wait_for_revision((await write_content(store)).revision)
+    await cluster.stop_nodes()
+    for name in ("log-1", "log-2"):
+        shutil.rmtree(cluster.directories[name])
+    cluster.start_nodes(mode=StartMode.CREATE)
+    await wait_for_detail(store, "2 of 3 directories are lost")
+    await assert_no_election(store)
+    await cluster.stop_nodes("log-0")
+    cluster.start_nodes("log-0", mode=StartMode.FORCE_NEW_CLUSTER)
+    await wait_until_healthy(store)
+    await cluster.stop_nodes("log-0")
+    assert await read_as_new_leader(store) == CONTENT
+
+
+async def test_force_new_cluster_replaces_newer_data_of_running_nodes(cluster, store):
+    writer = await write_content(store)
+    await cluster.wait_for_revision(writer.revision)
+    await cluster.stop_nodes("log-0")
+    await writer.commit_transaction([Put(b"later", b"")])
+    cluster.start_nodes("log-0", mode=StartMode.FORCE_NEW_CLUSTER)
+    await writer.wait_until_deposed()
+    await cluster.wait_for_revision(2**40)
+    await cluster.stop_nodes("log-0")
+    assert await read_as_new_leader(store) == CONTENT
+
+
+async def test_foreign_directory_neither_spreads_nor_is_erased(cluster, store, tmp_path):
+    await cluster.wait_for_revision((await write_content(store)).revision)
+    await cluster.stop_nodes()
+    import_log(tmp_path / "foreign", "test", [(b"foreign", b"")])
+    cluster.directories["log-0"] = tmp_path / "foreign"
+    image = cluster.get_database_path("log-0").read_bytes()
+    cluster.start_nodes()
+    await wait_for_detail(store, "another deployment")
+    assert await read_as_new_leader(store) == CONTENT
+    await cluster.stop_nodes()
+    assert cluster.get_database_path("log-0").read_bytes() == image
+
+
+@pytest.mark.parametrize("importer_count", [1, 3])
+async def test_import(tmp_path, importer_count):
+    async with QuorumCluster(tmp_path) as cluster:
+        for name in cluster.names[:importer_count]:
+            import_log(cluster.directories[name], "test", CONTENT.items())
+        with pytest.raises(UserError, match="exists"):
+            import_log(cluster.directories["log-0"], "test", [])
+        cluster.start_nodes(mode=StartMode.CREATE)
+        store = await cluster.connect_client()
+        await wait_until_healthy(store)
+        await cluster.stop_nodes("log-0")
+        assert await read_as_new_leader(store) == CONTENT
+
+
+def test_interrupted_import_leaves_no_log(tmp_path):
+    def generate_items():
+        yield from CONTENT.items()
+        raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        import_log(tmp_path, "test", generate_items())
+    assert not has_data(tmp_path)
+
+
+async def test_single_damaged_node_stops_until_its_records_are_salvaged(tmp_path):
+    async with QuorumCluster(tmp_path, 1) as cluster:
+        import_log(cluster.directories["log-0"], "test", [(b"a", b"1"), (b"b", bytes(20_000))])
+        path = cluster.get_database_path("log-0")
+        path.write_bytes(flip_bit(path.read_bytes(), 8 * (path.stat().st_size - 6000)))
+        cluster.start_nodes()
+        store = await cluster.connect_client()
+        await wait_for_detail(store, "--force-new-cluster")
+        await cluster.stop_nodes()
+        cluster.start_nodes(mode=StartMode.FORCE_NEW_CLUSTER)
+        assert await read_as_new_leader(store) == {b"a": b"1"}

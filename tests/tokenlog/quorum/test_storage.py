@@ -1,0 +1,118 @@
+"""Damage detection and erasure in real SQLite files."""
+
+import contextlib
+import random
+import re
+from collections import Counter
+
+import pytest
+
+from splitserve.tokenlog.quorum import blobs
+from splitserve.tokenlog.quorum.directory import PAGE_SIZE, LogFiles, NodeDirectory
+from splitserve.tokenlog.quorum.integrity import DamageError, classify_errors
+from splitserve.tokenlog.quorum.maintenance import Maintenance
+from splitserve.tokenlog.quorum.state import Entry, Proposal, Term
+from splitserve.tokenlog.store import DeleteRange, Put
+from tests.helpers import flip_bit
+
+KEYS = [b"/splitserve/test/session/%016x/header" % index for index in range(120)]
+
+
+@pytest.fixture
+def files(tmp_path):
+    with contextlib.closing(LogFiles(NodeDirectory(tmp_path), "test")) as files:
+        yield files
+
+
+def commit_operations(database, operations):
+    entry = Entry(Term(1, 1), database.state.applied, tuple(operations))
+    database.update_state(accepted=Proposal(entry.term, entry))
+    database.sync_changes()
+    database.apply_entry(entry)
+    database.store_entry(entry)
+
+
+def read_key(database, key):
+    return [item.value for item in database.rows.scan_items(key, key + b"\0")]
+
+
+@pytest.mark.parametrize("suffix", ["", "-wal"])
+def test_flipped_bit_is_detected_or_changes_no_read(files, suffix):
+    """A flip in the WAL can leave an earlier revision, which recovery treats as an old disk."""
+    generator, database, contents = random.Random(0), files.open_database(), [{}]
+    for revision in range(1, 9):
+        puts = [Put(key, generator.randbytes(30)) for key in generator.sample(KEYS, 20)]
+        commit_operations(database, puts)
+        contents.append(contents[-1] | {put.key: [put.value] for put in puts})
+        if revision == 6:
+            database.truncate_wal()
+    database.sync_changes()
+    if not suffix:
+        database.truncate_wal()
+    images = {path: path.read_bytes() for path in files.path.parent.iterdir()}
+    target, outcomes = files.path.with_name(files.path.name + suffix), Counter()
+    size = len(images[target])
+    starts = range(32, size, PAGE_SIZE + 24) if suffix else range(0, size, PAGE_SIZE)
+    headers = [*range(112), *(start + generator.randrange(24) for start in list(starts) * 4)]
+    for offset in headers + generator.sample(range(size), 300):
+        files.close()
+        bit_index = 8 * offset + generator.randrange(8)
+        for path, image in images.items():
+            path.write_bytes(flip_bit(image, bit_index) if path == target else image)
+        try:
+            with classify_errors():
+                database = files.open_database()
+                expected = contents[database.state.applied.revision]
+                for key in KEYS:
+                    assert read_key(database, key) == expected.get(key, []), bit_index
+                database.read_entries()
+                assert database.rows.scrub_page()
+            outcomes["harmless" if expected is contents[-1] else "detected"] += 1
+        except DamageError:
+            outcomes["detected"] += 1
+    assert outcomes["detected"] > 200
+
+
+@pytest.mark.parametrize("key", [KEYS[0], KEYS[50], KEYS[-1]])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "DELETE FROM links WHERE key = ?",
+        "UPDATE links SET key = x'ff' WHERE key = ?",
+        "DELETE FROM blobs WHERE id = (SELECT value_id FROM links WHERE key = ?)",
+    ],
+)
+def test_lost_row_is_not_read_as_absent(files, key, statement):
+    database = files.open_database()
+    commit_operations(database, [Put(key, b"value") for key in KEYS])
+    database.connection.execute(statement, (key,))
+    with pytest.raises(DamageError):
+        read_key(database, key)
+    with pytest.raises(DamageError):
+        list(database.rows.scan_items(b"", None))
+
+
+def test_deleted_values_and_their_cipher_keys_leave_all_files_within_a_minute(files, monkeypatch):
+    """The workload makes SQLite move many rows between pages, which leaves copies of them."""
+    generator, database, content = random.Random(0), files.open_database(), {}
+    monkeypatch.setattr(blobs, "token_bytes", lambda _: b"[%014d]" % generator.randrange(10**14))
+    maintenance = Maintenance(generator)
+    for second in range(150):
+        operations = []
+        for index in range(200 * second, 200 * second + 200):
+            key = b"%05d" % generator.randrange(5000)
+            if generator.random() < (0.2 if second // 25 % 2 else 0.7):
+                content[key] = b"<%06d>" % index
+                operations.append(Put(key, content[key] * generator.choice([2, 5, 20, 70, 600])))
+            else:
+                content.pop(key, None)
+                operations.append(DeleteRange(key, key + b"\0"))
+        commit_operations(database, operations)
+        maintenance.run_due_tasks(database, second)
+    for second in range(150, 190):
+        maintenance.run_due_tasks(database, second)
+
+    stored = b"".join(path.read_bytes() for path in files.path.parent.iterdir())
+    assert not re.findall(rb"<\d{6}>", stored)
+    assert len(re.findall(rb"\[\d{14}\]", stored)) == len(content)
+    assert {item.key: item.value[:8] for item in database.rows.scan_items(b"", None)} == content
