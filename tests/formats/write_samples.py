@@ -23,6 +23,7 @@ from splitserve.rpc.frame import PROTOCOL_VERSION, encode_frame
 from splitserve.user_cache import get_cache_directory
 from splitserve.worker.block_store import file as checkpoint_file
 from tests.formats import contents
+from tests.formats.journal_sample import write_journal
 from tests.formats.log_sample import write_log_backup
 from tests.worker.stored_blocks import open_blob_store, write_checkpoint
 
@@ -73,6 +74,7 @@ def main():
         write_local_cluster_files(directory)
         write_history(directory)
         write_frames(directory)
+        write_journal(directory)
         asyncio.run(write_log_backup(directory))
         for path in sorted(directory.iterdir()):
             if not (contents.SAMPLE_DIRECTORY / path.name).exists():

@@ -191,6 +191,9 @@ class Simulation:
             self._check_content(replica)
         if replica.is_voter:
             self._rolled_back_names.discard(name)
+        applied = replica.state.applied
+        committed = self._oracle.positions[applied.revision : applied.revision + 1]
+        require(committed == [applied], "a node has applied an uncommitted entry")
         self._check_voters()
 
     # The writers.

@@ -62,7 +62,14 @@ MUTATIONS = {
     "scrubbed digest": (RowTable.scrub_page, "actual_digest != self.digest", "False"),
 }
 # The search for a failure starts at these seeds, only to save time. Each test prints its seed.
-FIRST_SEEDS = {}
+FIRST_SEEDS = {
+    "verified copies": 54,
+    "generation per comparison": 101,
+    "fresh reports": 14,
+    "scrubbed digest": 14,
+    "generations": 9,
+    "two nodes per read": 8,
+}
 
 
 @pytest.mark.parametrize("first_seed", range(0, 60, 20))

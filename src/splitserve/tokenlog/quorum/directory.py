@@ -29,7 +29,7 @@ logger = logging.getLogger(__name__)
 # This log has no entries. Its recovery shows that the node knows the names of all other logs.
 NODE_LOG_NAME = ""
 RESERVE_BYTES = 32 * 2**20  # A deletion needs space in the WAL before it frees any.
-PAGE_SIZE = 1024  # A commit changes a few bytes in each of many pages, and writes them whole.
+PAGE_SIZE = 4096  # Smaller pages save few writes in a large log. See journal/quorum-journal.md.
 IMPORT_BATCH_SIZE = 4096
 # --force-new-cluster skips more revisions and terms than any other directory can have used.
 FORCED_REVISION_STEP = 2**40
@@ -131,7 +131,7 @@ class LogFiles:
             PRAGMA temp_store = MEMORY;
             PRAGMA cache_size = -65536;
             -- All nodes write the same pages, and must not pause for a checkpoint together.
-            PRAGMA wal_autocheckpoint = {random.randrange(2000, 4000)};
+            PRAGMA wal_autocheckpoint = {random.randrange(500, 1000)};
             """
         )
         database = Database(connection)
