@@ -3,10 +3,15 @@
 import contextlib
 import mmap
 import re
+import shutil
 import sqlite3
 import struct
+import tempfile
 from pathlib import Path
 from typing import NamedTuple
+
+from splitserve.tokenlog.quorum.blobs import BlobTable
+from splitserve.tokenlog.quorum.integrity import DamageError
 
 ETCD_DATABASE_PATH = "etcd/member/snap/db"
 JOURNAL_DATABASE_PATH = "journal/log-test.sqlite"
@@ -30,9 +35,25 @@ def get_database_path(directory):
     return directory / (JOURNAL_DATABASE_PATH if is_journal(directory) else ETCD_DATABASE_PATH)
 
 
+def find_ciphertexts(database_path, pattern):
+    """Yield a regular expression for each match of `pattern` in the journal's encrypted values."""
+    with tempfile.TemporaryDirectory() as name:  # A running node has an exclusive lock.
+        for path in (database_path, f"{database_path}-wal"):
+            with contextlib.suppress(FileNotFoundError):
+                shutil.copy(path, name)
+        connection = sqlite3.connect(Path(name, database_path.name))
+        with contextlib.closing(connection), contextlib.suppress(sqlite3.DatabaseError):
+            for blob_id, ciphertext in connection.execute("SELECT * FROM blobs").fetchall():
+                with contextlib.suppress(DamageError):
+                    for match in re.finditer(pattern, BlobTable(connection).read_blob(blob_id)):
+                        yield re.escape(ciphertext[match.start() : match.end()])
+
+
 def find_pattern(directory, pattern):
     """Return every match in the database's pages, which can hold several copies of a record."""
     database_path, regions = get_database_path(directory), []
+    if is_journal(directory):
+        pattern = b"|".join([pattern, *find_ciphertexts(database_path, pattern)])
     for path in (database_path, Path(f"{database_path}-wal")):
         with contextlib.suppress(FileNotFoundError):
             matches = re.finditer(pattern, path.read_bytes())
