@@ -119,7 +119,7 @@ async def test_leader_that_reaches_only_a_minority_is_reported(cluster, store):
     await asyncio.wait_for(standby.wait_for_vacancy(), 10)
 
 
-async def test_scrub_repairs_an_idle_node(tmp_path, monkeypatch):
+async def test_scrub_repairs_an_idle_node(tmp_path, monkeypatch, caplog):
     monkeypatch.setattr(maintenance, "SCRUB_PAUSE_S", 0.1)
     monkeypatch.setattr(maintenance, "MAX_TRUNCATE_INTERVAL_S", 0.1)
     async with QuorumCluster(tmp_path) as cluster:
@@ -134,6 +134,7 @@ async def test_scrub_repairs_an_idle_node(tmp_path, monkeypatch):
                 os.pwrite(file.fileno(), b"damage", offset)
             await wait_until(lambda: path.stat().st_ino != os.fstat(file.fileno()).st_ino)
         await wait_until_healthy(store)
+        assert "has state damaged" in caplog.text
         await cluster.stop_nodes("log-1")
         assert await read_all(store, writer.revision) == {b"key": bytes(VALUE_SIZE)}
 

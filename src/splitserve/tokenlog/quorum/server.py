@@ -205,6 +205,8 @@ class HostedLog:
 
     def handle_status(self, status: messages.ReplicaStatus) -> None:
         previous, self.status = self.status, status
+        if status.state in ("damaged", "disk_error"):  # Other states are logged only if they last.
+            self.log_health_change()
         if (
             status.is_voter != previous.is_voter
             or status.generation != previous.generation
