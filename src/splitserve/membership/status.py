@@ -67,7 +67,7 @@ def _describe_state(membership: Membership, worker: Worker) -> tuple[protocol.Wo
     member = membership.find_member(worker)
     if not worker.is_active and member is None:
         return "drained", ""
-    if worker.state is WorkerState.CONNECTING:  # Its first failed attempt makes it down.
+    if worker.state is WorkerState.CONNECTING and not worker.disconnection_reason:
         return "connecting", ""
     if not worker.is_connected:
         is_refused = worker.state is WorkerState.REFUSED

@@ -34,7 +34,7 @@ class Worker:
         self.worker_id = worker_id
         self.record = record
         self.state = WorkerState.CONNECTING
-        self.disconnection_reason = "it has not answered yet"
+        self.disconnection_reason = ""  # Empty until an attempt or a connection fails.
         self.dialed_address = record.address  # Or the record's fallback address.
         self.memory_limit = 0
         self.speed = 1.0

@@ -497,7 +497,6 @@ class Report(Message):
     overrun_count: int  # Steps whose kernels outlasted the emulated step time.
     defect: str | None = None  # Why the worker runs no steps and sends no KV until it restarts.
     disk_problem: str | None = None  # Why its disk lacks KV or weights. The worker still serves.
-    is_stopping: bool = False  # It got SIGTERM, and exits once no route uses it.
     disk: DiskStatus = DiskStatus()
     pending_stage_indices: list[int] = msgspec.field(default_factory=list)  # Of `pending_steps`.
     assignment_version: int = 0

@@ -26,6 +26,7 @@ from splitserve.protocol.worker import (
     Report,
     Scrub,
     SetKvPool,
+    Stopping,
     TermRefused,
     WorkerEvent,
     WorkerInfo,
@@ -63,6 +64,7 @@ from splitserve.worker.storage import Storage, WorkerDirectory
 
 logger = logging.getLogger(__name__)
 
+STOP_NOTICE_INTERVAL_S = 0.05
 STOP_IDLE_S = 0.5  # A stopping worker exits after this long without a step,
 STOP_TIMEOUT_S = 20.0  # or after this long if no other worker can take its layers.
 MAX_OPEN_REQUESTS = 1024  # Per connection.
@@ -107,7 +109,6 @@ class WorkerServer:
         )
         self._scrubber = Scrubber(self._core, device, storage.buffers, self._handle_defect)
         self._executor = CommandExecutor(self._core, device, self._runner, storage, self._peers)
-        self._is_stopping = False
         self._last_step_time = 0.0
         self._control: Connection | None = None
         self._cluster_id = ""  # Of `_control`.
@@ -139,14 +140,15 @@ class WorkerServer:
                 connection.close()
 
     async def drain_steps(self) -> None:
-        """Ask the scheduler to avoid this worker, and keep serving until it does."""
-        self._is_stopping = True
+        """Ask the coordinator to route around this worker, and keep serving until it has."""
         start_time = self._last_step_time = time.monotonic()
         while self._scheduler:
             deadline = min(self._last_step_time + STOP_IDLE_S, start_time + STOP_TIMEOUT_S)
             if time.monotonic() > deadline:
                 return
-            await asyncio.sleep(TICK_INTERVAL_S)
+            if self._control:  # Repeated, because the coordinator may change.
+                self._control.send_message(Stopping())
+            await asyncio.sleep(STOP_NOTICE_INTERVAL_S)
 
     # Effects
 
@@ -169,7 +171,6 @@ class WorkerServer:
 
     def _send_to_coordinator(self, message: WorkerEvent) -> None:
         if isinstance(message, Report):  # The core does no I/O, so it knows nothing of the disk.
-            message.is_stopping = self._is_stopping
             message.disk_problem = self._storage.problem
             message.disk = self._directory.monitor.get_status()
         if connection := self._scheduler or self._control:
