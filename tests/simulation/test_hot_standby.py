@@ -137,10 +137,12 @@ def test_scheduler_in_a_crash_loop_ends_the_term():
     world.check_recovery()
 
 
-def test_forced_takeovers_at_full_load_leave_no_long_gap():
+def test_forced_takeovers_and_a_restart_at_full_load_leave_no_long_gap():
     world, users = start_full_load(seed=0)
     for _ in range(2):
         standby = world.standby
         standby.should_take_over = True
         assert users.measure_load(1.5).max_gap_s < 0.2
         assert world.leader is standby
+    world.leader.kill_scheduler(0)
+    assert users.measure_load(0.5).max_gap_s < 0.18

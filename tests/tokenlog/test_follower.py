@@ -48,7 +48,8 @@ async def test_commits_after_the_last_fetch_are_not_missed(store, monkeypatch):
     async with run_successor(store, follower) as leader:
         await run_checkpoint(leader, monkeypatch)
         assert await leader.log.take_interrupted_sessions() == [
-            StoredSession(1, entries[0].request, 7, list(range(9)), None)
+            StoredSession(1, entries[0].request, 7, list(range(9)), None),
+            StoredSession(4, entries[3].request, 7, [0, 1], None),
         ]
         assert await leader.log.load_tagged_sessions([2, 3]) == [
             StoredSession(2, entries[1].request, 7, list(range(5)), "stop")
@@ -71,8 +72,8 @@ async def test_checkpoint_of_unfetched_tokens_makes_the_leader_read(store, monke
         await current.fetch_commits()
     assert current.sessions[1].output.token_ids == list(range(9))
     async with run_successor(store, lagging) as leader:
-        assert not await leader.log.take_interrupted_sessions()
-        assert await leader.load_tokens(1) == list(range(9))
+        [interrupted] = await leader.log.take_interrupted_sessions()
+        assert interrupted.token_ids == list(range(9))
 
 
 async def test_follower_is_valid_across_each_election_that_it_has_seen(store, monkeypatch):
@@ -89,10 +90,11 @@ async def test_follower_is_valid_across_each_election_that_it_has_seen(store, mo
     assert current.sessions[1] is session
     async with run_successor(store, current) as leader:
         [interrupted] = await leader.log.take_interrupted_sessions()
+        assert interrupted.request.prompt is session.prompt
         assert interrupted.token_ids == list(range(7))
         await leader.commit_entries(*create_tokens(1, 7, 8))
     async with run_successor(store, lagging) as leader:
-        assert not await leader.log.take_interrupted_sessions()
+        assert not lagging.is_same_history(leader.leadership.record)
         assert await leader.load_tokens(1) == list(range(8))
 
 

@@ -166,6 +166,7 @@ class CoordinatorCore:
         self.schedulers[index] = SchedulerClient(self._clock, shadow, self.schedulers.get(index))
         self.sessions.add_group(index, shadow.affinity if shadow else None)
         self._effects.append(events.StartScheduler(start))
+        self._outbox.add_command(index, group_messages.RenewLease(self._commits.lease_s))
 
     def _restart_scheduler(self, index: int, cause: str) -> None:
         """Call this first in an event, so that no command for the old process is pending."""

@@ -23,7 +23,7 @@ from splitserve.tokenlog.follower import LogFollower
 from splitserve.tokenlog.keys import BUCKET_COUNT, parse_key_suffix
 from splitserve.tokenlog.listing import build_page, read_summaries, select_tags
 from splitserve.tokenlog.reader import SnapshotReader, skip_damaged_session, split_sequence
-from splitserve.tokenlog.records import BatchRecord, IndexRecord, decode_record
+from splitserve.tokenlog.records import BatchRecord, IndexRecord, SegmentMap, decode_record
 from splitserve.tokenlog.space import StoreUsage
 from splitserve.tokenlog.store import Item, KeyRange, LogStore
 from splitserve.tokenlog.waiting import retry_operation
@@ -135,9 +135,9 @@ class TokenLog:
             self._store_writer.resign_leadership()
 
     async def take_interrupted_sessions(self) -> list[StoredSession]:
-        """Return the unfinished sessions that the follower had. Call it before any load.
+        """Return the sessions that were generating, if the replay has loaded them.
 
-        The one that has waited longest for a token comes first.
+        The one that has waited longest for a token comes first. Call this before any load.
         """
         await self._is_recovered.wait()
         sessions, self._interrupted_sessions = self._interrupted_sessions, []
@@ -273,8 +273,8 @@ class TokenLog:
             self._writer.apply_records(*(records[key] for key in group))
             await asyncio.sleep(0)
         tags = self._writer.finish_replay()
-        if follower := self._get_valid_follower():
-            self._adopt_sessions(follower)
+        tail = self._writer.tail.copy_segments(s.tag for s in self._writer.tail.list_segments())
+        sessions = self._adopt_followed_sessions(tail)
         logger.info(
             "replayed %d batch records with %d sessions; the follower had %d and %d",
             len(keys),
@@ -282,19 +282,26 @@ class TokenLog:
             followed_count,
             len(self._catalog.sessions),
         )
+        running_tags = [tag for tag, segment in tail.items() if not segment.finish_reason]
+        # The follower lacks the newest sessions. If they were loaded later, they would resume last.
+        if len(missing_tags := [t for t in running_tags if t not in sessions]) <= READ_GROUP_SIZE:
+            for loaded in await self._read_in_groups(missing_tags, self._read_sessions):
+                sessions |= {session.tag: session for session in loaded}
         await self._look_up_tags(tags)
+        self._interrupted_sessions = [sessions[tag] for tag in running_tags if tag in sessions]
 
     def _get_valid_follower(self) -> LogFollower | None:
         follower = self._follower
         return follower if follower and follower.is_same_history(self._leader) else None
 
-    def _adopt_sessions(self, follower: LogFollower) -> None:
-        tags = (segment.tag for segment in self._writer.tail.list_segments())
-        for session in follower.complete_sessions(self._writer.tail.copy_segments(tags)):
+    def _adopt_followed_sessions(self, tail: SegmentMap) -> dict[int, StoredSession]:
+        follower, sessions = self._get_valid_follower(), {}
+        for session in follower.complete_sessions(tail) if follower else ():
             # A later batch record would have recorded the session's removal.
             self._catalog.record_lookup(session.index.tag, copy.copy(session.index))
             if not session.output.finish_reason and (stored := session.copy_state()):
-                self._interrupted_sessions.append(stored)
+                sessions[stored.tag] = stored
+        return sessions
 
     async def _look_up_queued_tags(self) -> NoReturn:
         """Unblock the queue when an entry's session is one that the scan has not reached."""
