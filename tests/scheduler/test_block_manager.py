@@ -98,3 +98,32 @@ def test_generation_that_a_worker_holds_is_not_allocated():
     counter = GenerationCounter(epoch=1, offset=0, min_valid=0)
     counter.exclude_generation(held_generation := counter.next_generation)
     assert counter.allocate_generation() == held_generation + 1
+
+
+def test_blocks_beyond_a_smaller_pool_are_copied_and_not_recomputed():
+    pool = Pool()
+    first = pool.cache_tokens(range(100, 116))
+    pool.cache_tokens(range(8))
+    pool.blocks.erase_tag(first.tag)
+    pool.blocks.set_block_limit(5)
+    assert pool.blocks.available_count == 5
+    sequence = create_sequence(range(9))
+    (copy,) = pool.start_sequence(sequence)
+    assert (copy.source, copy.token_count) == (5, pool.inventory.block_size)
+    assert all(block.header.block < 5 for block in sequence.blocks)
+    assert pool.match_tokens(range(9)).shared_blocks == sequence.blocks[:2]
+    pool.blocks.release_sequence(sequence)
+    pool.blocks.set_block_limit(8)
+    assert pool.blocks.available_count == 8
+
+
+def test_running_sequence_keeps_its_reservation_when_the_pool_shrinks():
+    pool = Pool()
+    sequence = create_sequence([1], max_tokens=30)
+    pool.start_sequence(sequence)
+    pool.blocks.set_block_limit(4)
+    while not sequence.append_token(2):
+        pool.blocks.extend_sequence(sequence)
+    assert (len(sequence.blocks), pool.blocks.available_count) == (8, 0)
+    pool.blocks.release_sequence(sequence)
+    assert pool.blocks.available_count == 4

@@ -7,6 +7,7 @@ failover differs only in that no complete route exists meanwhile. See journal/la
 
 from collections.abc import Iterable, Iterator, Mapping
 from enum import IntEnum
+from itertools import takewhile
 from typing import NamedTuple
 
 from splitserve.clock import Clock
@@ -144,8 +145,9 @@ class ShardMover:
         hosted = {worker_id: view.hosted for worker_id, view in views.items()}
         for shards, limit in (
             (restored, Availability.AVAILABLE),
-            *((synced, level) for level in Availability if level < Availability.DOWN),
+            *((synced, level) for level in Availability if level < Availability.STALLED),
             (usable, Availability.UNRELIABLE),
+            (synced, Availability.STALLED),
             (usable, Availability.STALLED),
             (hosted, Availability.STALLED),
         ):
@@ -245,7 +247,13 @@ class ShardMover:
                 self._owners[shard] = NO_WORKER
 
     def _advance_owners(self) -> None:
+        """Move the loaded shards, nearest first, because a gap in a range adds two hops."""
+        for worker_id, view in self._views.items():
+            for shard in takewhile(view.loaded.__contains__, self._list_incoming_shards(worker_id)):
+                self._owners[shard] = worker_id
         for shard, worker_id in enumerate(self._target or ()):
+            if self.route and self._can_serve(self._owners[shard], shard, Availability.DRAINING):
+                continue
             if shard in self._views[worker_id].loaded:
                 self._owners[shard] = worker_id
             elif not self._can_serve(self._owners[shard], shard, Availability.STALLED):
