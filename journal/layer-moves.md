@@ -1,0 +1,61 @@
+# Moving layers at run time
+
+## The problem
+
+With six workers and a spare, a kill paused every chat for over a minute, because the spare had to recompute
+all KV. A ring avoids that only if layers can change workers: at a failure, afterwards to rebalance, when the
+worker returns, and for a drain. Each move must survive a takeover and a second fault, and a failover must
+not wait for the log, whose node may have died with the worker.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Commit each new set of ranges as an epoch | The failover waits for the log, and each half-finished move is a durable state with its own recovery |
+| Shards with movable boundaries | Inventories, routes and repairs all identify KV by shard, and would need splitting and merging |
+| Fixed half-shards | After a failure, five of six workers hold exactly 16 layers each, so boundaries must shift by single layers |
+| **One layer per shard. The log stores who has a replica, and the scheduler decides which are in memory** | |
+
+A route is still one worker per shard, so a ring and pairs share the inventory, the repair, the fencing and the
+scheduling rule. They differ in the router: pairs choose per sequence, and a ring has one route, because
+several would split the batches. The mover computes its next step from what workers report, so there is no
+move protocol to recover. A wrong decision costs a rejected step, since workers check residency and KV.
+
+## Rules, and what each is for
+
+| Rule | Without it |
+|---|---|
+| Start loading after 0.1 s of silence, but evict only idle backups for the first 0.4 s, and a served layer only once another worker has it | Waiting for the 0.3 s threshold adds 0.2 s to every freeze. Evicting at once makes a 0.2 s pause cost a reload of seconds |
+| A returning worker gets layers only when all of its replicas are in sync | Its link would carry activations while it still catches up |
+| Lag is measured against replicas in memory, but being in sync also needs 99% of what replicas on disk have | Only memory can be fetched from. A worker that restarts empty would be its own reference, end the failover, and have every context recomputed |
+| Hold a worker down for twice its recent downtime, from the second failure on | Each flap is a stall. In the simulation, pauses of 1.5 s every 4 s stall nobody from the fourth on |
+| A sequence changes route after a token, and assumes that the KV stream has arrived | Reports are up to 100 ms old, so every sequence would repeat two or three tokens in one round |
+| If full workers wait for each other, one first passes a layer to a third | The route keeps its extra hops. It happened in 1 of 120 random unequal rings, and for one victim of seven with `wide` |
+
+## Mistakes
+
+- **A frozen worker blocked the consolidation for ever.** A layer stayed in memory while any step used its
+  old route, and a frozen worker's steps never end. Kills worked, and the mover's unit test has no steps. Only the
+  timed model showed it: 12.3 tokens/s with one of seven workers down, against 18.8 after the fix.
+- **A worker that restarted in mid-failover stayed the owner of a layer that it had lost,** so nobody loaded it.
+  Some 100 random fault schedules missed it, because every fault in them ends. A scripted second fault found it.
+- **A returning worker made all others appear to lag,** probably because its fresh report counted as missed KV.
+  Blocks that are still growing are now exempt. The machine was overloaded, so the cause is not certain.
+
+## Changing the layout
+
+A layout changes when a worker is added or has been gone for 75 s. Workers keep their old replicas until the new
+ones are in sync. An added worker first catches up alone: each replica on disk takes memory for its tails, and
+six workers have none to spare, so they could not have failed over in the meantime.
+
+Not built: shrinking the KV pool so that survivors without room can protect each other. Seven `roverlake` workers
+that lose one stay degraded, although six could protect 168 sessions.
+
+## Restoration
+
+A returning worker fetches the KV that it missed for about 27 layers, over links that are two thirds busy. On a
+loaded machine, 13.5 s of downtime took 31 s on six workers with 170 full contexts. In the model, 9 s take 9 to
+11 s. **So at full load, redundancy is back within 60 s only after a downtime of 30 to 50 s.** The limit is the
+spare bandwidth of the two neighbours, and going faster would lower the token rate.
