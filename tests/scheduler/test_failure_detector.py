@@ -3,7 +3,7 @@ import pytest
 from splitserve.clock import TICK_INTERVAL_S, Clock
 from splitserve.protocol.scheduler import Health
 from splitserve.protocol.worker import FinishedStep, Step
-from splitserve.scheduler.health.failure_detector import FailureDetector
+from splitserve.scheduler.health.failure_detector import POLLS_PER_TIMEOUT, FailureDetector
 from splitserve.scheduler.steps import ScheduledStep, StepTable
 from tests.scheduler.harness import create_report, create_route
 
@@ -69,6 +69,17 @@ def test_health_of_a_paused_worker_worsens_and_recovers_after_a_hold_down(harnes
     for duration_s, expected in ((0.4, Health.SUSPECT), (0.2, Health.HEALTHY)):
         harness.advance_time(duration_s)
         assert harness.list_health() == [Health.HEALTHY, expected]
+
+
+def test_unanswered_poll_is_repeated_before_its_timeout(harness):
+    harness.paused_ids = {1}
+    while not harness.detector.get_health(1):
+        harness.advance_time(TICK_INTERVAL_S)
+    reports = [create_report(effect.message) for effect in harness._effects]
+    assert len(reports) == POLLS_PER_TIMEOUT
+    for report in reports:  # Each lists other finished steps, so none may be ignored.
+        assert harness.detector.is_expected(1, report)
+        harness.detector.handle_report(1, report)
 
 
 def test_brief_delay_of_all_workers_marks_none(harness):

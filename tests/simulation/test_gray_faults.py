@@ -4,8 +4,10 @@ from functools import cache
 
 import pytest
 
+from splitserve.placement.topology import BackupLayout, Ring
 from tests.simulation.gray_faults import SETTLING_S, heal_gray_faults, inject_gray_fault
-from tests.simulation.roverlake import start_full_load
+from tests.simulation.roverlake import WARM_UP_S, Users, start_full_load
+from tests.simulation.timed_ring import PROFILE, TimedRingWorld
 
 WORKER_ID = 2
 MEASUREMENT_S = 2
@@ -66,3 +68,20 @@ def test_healthy_cluster_repeats_and_reroutes_nothing(session_count):
     (group,) = run_fault("none", session_count)[0].list_groups()
     assert not group.degradation.degradations
     assert (group.counters["reroutes"], group.counters["repeated_steps"]) == (0, 0)
+
+
+@pytest.mark.parametrize(
+    ("fault", "worker_id"), [("slow:3", 3), ("slow:3", 7), ("slow:10", 0), ("delay:20:50", 3)]
+)
+def test_ring_moves_layers_off_a_degraded_worker_until_it_recovers(fault, worker_id):
+    world = TimedRingWorld(Ring(8, PROFILE.session_count, BackupLayout.MIXED))
+    world.wait_until_healthy()
+    world.clients = [users := Users(world, session_count=6)]
+    world.engine.run_for(WARM_UP_S)
+    healthy_rate, healthy_route = users.measure_load(1).min_rate, world.get_mover().route
+    inject_gray_fault(world, worker_id, fault)
+    world.engine.run_for(SETTLING_S)
+    assert users.measure_load(MEASUREMENT_S).min_rate > 0.9 * healthy_rate
+    assert f"worker-{worker_id} " in world.get_status().reason
+    heal_gray_faults(world)
+    world.wait_until(lambda: world.get_mover().route == healthy_route, "layers stay away", 30)

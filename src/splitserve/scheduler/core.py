@@ -79,7 +79,7 @@ class SchedulerCore:
         self.workers = WorkerTable(self._effects)
         self.steps = StepTable()
         self.detector = FailureDetector(clock, self.steps, self._effects, settings.fixed_deadline_s)
-        latencies = LatencyTable(clock, topology.shard_count, is_ring=bool(topology.ring))
+        latencies = LatencyTable(clock, placement)
         # Mirrored routes must stay apart, and their first result already wins.
         self.degradation = DegradationMonitor(clock, latencies, can_avoid=not policy.is_mirrored)
         self.replicas = ReplicaTable(placement, inventory, self.detector, self.degradation)
@@ -87,7 +87,15 @@ class SchedulerCore:
         self.assignments = AssignmentTable(clock, topology.group_count)
         self._isolation = IsolationTable()
         self.ring = (
-            RingController(placement, self.workers, self.replicas, self.detector, inventory, clock)
+            RingController(
+                placement,
+                self.workers,
+                self.replicas,
+                self.detector,
+                self.degradation,
+                inventory,
+                clock,
+            )
             if topology.ring
             else None
         )
@@ -207,9 +215,11 @@ class SchedulerCore:
             self._probes.request_periodic_probes(routes)
 
     def _update_degradations(self) -> None:
+        if self.ring and self.ring.mover.is_moving:
+            self.degradation.record_layer_move()
         latency_s, sequence_count = self.detector.step_latency_s, len(self.cursors.sequences)
-        peers = self.replicas.find_alternatives()
-        if self.degradation.update_degradations(latency_s, sequence_count, peers):
+        peers, restoring_ids = self.replicas.find_alternatives(), self.replicas.find_restoring_ids()
+        if self.degradation.update_degradations(latency_s, sequence_count, peers, restoring_ids):
             logger.info(
                 "degraded: %s; %d avoided",
                 ", ".join(self._status.list_slow_components(only_severe=False)) or "nothing",

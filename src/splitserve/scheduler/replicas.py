@@ -208,6 +208,11 @@ class ReplicaTable:
                     alternatives.setdefault(replica.worker_id, set()).update(ready_ids)
         return {worker_id: sorted(ids - {worker_id}) for worker_id, ids in alternatives.items()}
 
+    def find_restoring_ids(self) -> set[int]:
+        """Return the live workers that fetch weights or KV."""
+        incomplete = (r for r in self.list_replicas() if not (r.has_weights and r.is_in_sync))
+        return {replica.worker_id for replica in incomplete if not self.is_down(replica)}
+
     def build_router(self, *, avoids_degradations: bool = True) -> Router:
         degraded_cost = DEGRADED_COST if avoids_degradations else 0
         stages = [

@@ -3,11 +3,14 @@
 import math
 
 from splitserve.clock import Clock
-from splitserve.scheduler.health.latency import SampleWindows, WorkerRoute
+from splitserve.placement.routes import WorkerRoute
+from splitserve.scheduler.health.latency import SampleWindows
 
 SWITCH_RATIO = 1.05
 MIN_LOAD_RATIO = 0.7  # At a lower load, the alternative has more room than when it was measured.
+# A burst of prompts can distort a measurement, so each improbable choice is tried again.
 RETRY_WINDOW_COUNT = 40
+SEVERE_RETRY_WINDOW_COUNT = 10
 
 
 class AvoidancePolicy:
@@ -46,6 +49,9 @@ class AvoidancePolicy:
     def stop_avoiding(self) -> None:
         self.is_avoiding = False
 
+    def restart_trial(self) -> None:
+        self._switched_at = self._clock.now
+
     def update_choice(self, window_s: float, sequence_count: int, *, is_severe: bool) -> None:
         elapsed_s = self._clock.now - self._switched_at
         # The first half window after a switch is slow, but a severe degradation needs no more.
@@ -56,7 +62,8 @@ class AvoidancePolicy:
         if self.is_avoiding:
             is_outdated = not is_severe and elapsed_s > RETRY_WINDOW_COUNT * window_s
         else:
-            is_outdated = sequence_count < MIN_LOAD_RATIO * self._sequence_count
+            is_outdated = is_severe and elapsed_s > SEVERE_RETRY_WINDOW_COUNT * window_s
+            is_outdated |= sequence_count < MIN_LOAD_RATIO * self._sequence_count
         if is_outdated or latency_s > SWITCH_RATIO * self._other_latency_s:
             self._sequence_count = sequence_count
             self._switch_choice(latency_s, is_avoiding=not self.is_avoiding)

@@ -10,16 +10,18 @@ from dataclasses import dataclass
 from enum import Enum, auto
 
 from splitserve.clock import Clock
+from splitserve.placement.routes import WorkerRoute
 from splitserve.placement.topology import get_worker_ids
 from splitserve.protocol.worker import Report
 from splitserve.scheduler.health.avoidance import AvoidancePolicy
 from splitserve.scheduler.health.failure_detector import Link
-from splitserve.scheduler.health.latency import Excess, LatencyTable, WorkerRoute
+from splitserve.scheduler.health.latency import Excess, LatencyTable
 from splitserve.scheduler.router import Router
 from splitserve.scheduler.steps import ScheduledStep
 
 MIN_WINDOW_S = 1.5
 WINDOW_STEP_COUNT = 20
+MAX_WINDOW_GROWTH = 1.02  # Per update, so that a degradation does not postpone its own detection.
 MIN_SLOWDOWN = 1.3
 # The smallest excess that is a degradation: in seconds, and as a share of a step's latency.
 MIN_DEVICE_EXCESS_S, MIN_DEVICE_EXCESS_SHARE = 0.001, 0.04
@@ -94,6 +96,11 @@ class DegradationMonitor:
     def is_avoided(self, worker_id: int) -> bool:
         return any(worker_ids == (worker_id,) for _, worker_ids in self.list_avoided())
 
+    def is_network_avoided(self, worker_id: int) -> bool:
+        """Return whether all of the worker's traffic is avoided, or a link that it sends on."""
+        avoided = self.list_avoided()
+        return any(kind is not Component.DEVICE and ids[0] == worker_id for kind, ids in avoided)
+
     def get_slowdown(self, worker_id: int) -> float:
         """Return the worker's time per layer relative to its peers', or 1 unless it is degraded."""
         degradation = self.degradations.get((Component.DEVICE, (worker_id,)))
@@ -114,27 +121,39 @@ class DegradationMonitor:
     def record_probe(self, step_id: int, route: WorkerRoute) -> None:
         self._latencies.record_result(step_id, route, position_sum=None)
 
+    def record_layer_move(self) -> None:
+        """A ring's latency during a move says nothing about either choice."""
+        self._policy.restart_trial()
+
     def remove_worker(self, worker_id: int) -> None:
         for table in (self.degradations, self._ended):
             for subject in [subject for subject in table if worker_id in subject[1]]:
                 del table[subject]
 
     def update_degradations(
-        self, step_latency_s: float, sequence_count: int, peers: Mapping[int, Sequence[int]]
+        self,
+        step_latency_s: float,
+        sequence_count: int,
+        peers: Mapping[int, Sequence[int]],
+        restoring_ids: set[int],
     ) -> bool:
         """Return whether the routes must change. `peers` has each worker's alternatives."""
         previous = self._get_routing_inputs()
-        self._window_s = max(MIN_WINDOW_S, WINDOW_STEP_COUNT * step_latency_s)
+        window_s = min(WINDOW_STEP_COUNT * step_latency_s, MAX_WINDOW_GROWTH * self._window_s)
+        self._window_s = max(window_s, MIN_WINDOW_S)
         start = self._clock.now - self._window_s
         self._policy.update_latencies(start)
         latency_s = min(self._policy.route_latencies_s.values(), default=step_latency_s)
         devices, round_trips, links = self._latencies.measure_excesses(start, peers)
-        for component, excesses in ((Component.DEVICE, devices), (Component.NETWORK, round_trips)):
-            for worker_id, excess in excesses.items():
-                self._apply_excess((component, (worker_id,)), excess, latency_s)
+        for worker_id, excess in devices.items():
+            self._apply_excess((Component.DEVICE, (worker_id,)), excess, latency_s)
+        # A restoration delays its sources' traffic.
+        for worker_id, excess in round_trips.items():
+            if restoring_ids <= {worker_id}:
+                self._apply_excess((Component.NETWORK, (worker_id,)), excess, latency_s)
         for link, excess in links.items():
             is_explained = any((Component.NETWORK, (end,)) in self.degradations for end in link)
-            if not is_explained and peers.keys() >= set(link):
+            if not (is_explained or restoring_ids) and peers.keys() >= set(link):
                 self._apply_excess((Component.LINK, link), excess, latency_s)
         for subject, item in list(self.degradations.items()):
             if self._count_windows_since(item.measured_at) > EXPIRY + item.hold_down:

@@ -7,7 +7,8 @@ from itertools import pairwise
 from typing import Generic, NamedTuple, TypeVar
 
 from splitserve.clock import Clock
-from splitserve.placement.routes import list_stages
+from splitserve.placement.layout import Placement
+from splitserve.placement.routes import WorkerRoute, list_stages
 from splitserve.protocol.worker import FinishedStep, Report
 from splitserve.scheduler.health.failure_detector import Link
 
@@ -17,7 +18,6 @@ MAX_TRACES_PER_UPDATE = 4  # For each route. This bounds the CPU time.
 ROW_COST_POSITIONS = 1024
 
 KeyT = TypeVar("KeyT", bound=Hashable)
-WorkerRoute = tuple[int, ...]
 
 
 class Quartiles(NamedTuple):
@@ -108,10 +108,9 @@ class _DeviceSummary(NamedTuple):
 class LatencyTable:
     """Joins the workers' reports of a step's stages into samples of each device and link."""
 
-    def __init__(self, clock: Clock, shard_count: int, *, is_ring: bool) -> None:
+    def __init__(self, clock: Clock, placement: Placement) -> None:
         self._clock = clock
-        self._shard_count = shard_count
-        self._is_ring = is_ring
+        self._placement = placement
         self._stages: dict[tuple[int, int], _StageSample] = {}  # By step id and stage index.
         self._traces: deque[_Trace] = deque()  # They wait for the reports of all their stages.
         self._durations = SampleWindows[_DeviceKey]()
@@ -195,7 +194,7 @@ class LatencyTable:
         for key, own in summaries.items():
             peer_ids = peers.get(key.worker_id, ())
             peers_s = [
-                summary.bound_duration(own) * len(key.shards) / len(other.shards)
+                summary.bound_duration(own) * self._get_size_ratio(key.shards, other.shards)
                 for other, summary in summaries.items()
                 if other.worker_id in peer_ids and self._are_comparable(key, other)
             ]
@@ -205,9 +204,16 @@ class LatencyTable:
                 excesses[key.worker_id] = max(excess, excesses.get(key.worker_id, excess))
         return excesses
 
-    def _are_comparable(self, first: _DeviceKey, second: _DeviceKey) -> bool:
-        if first.is_probe != second.is_probe:
+    def _are_comparable(self, own: _DeviceKey, reference: _DeviceKey) -> bool:
+        if own.is_probe != reference.is_probe:
             return False
-        if self._is_ring:  # Its shards are equal, except that the last one has the output head.
-            return self._shard_count not in (first.shards.stop, second.shards.stop)
-        return first.shards == second.shards
+        if self._placement.topology.ring:
+            return reference.shards.stop < self._placement.topology.shard_count
+        return own.shards == reference.shards
+
+    def _get_size_ratio(self, shards: range, reference: range) -> float:
+        """A ring's shards are equal, except that the last one also has the output head."""
+        sizes, count = self._placement.shard_sizes, float(len(shards))
+        if shards != reference and shards.stop == len(sizes):
+            count += sizes[-1].weight_bytes / max(min(size.weight_bytes for size in sizes), 1)
+        return count / len(reference)

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from splitserve.clock import Clock
 from splitserve.protocol.scheduler import Health, UpdateReplica
+from splitserve.scheduler.health.degradation import DegradationMonitor
 from splitserve.scheduler.health.failure_detector import FailureDetector
 from splitserve.scheduler.ring.mover import Availability
 
@@ -39,8 +40,11 @@ class FlapDamper:
 
 
 class AvailabilityTracker:
-    def __init__(self, detector: FailureDetector, clock: Clock) -> None:
+    def __init__(
+        self, detector: FailureDetector, degradation: DegradationMonitor, clock: Clock
+    ) -> None:
         self._detector = detector
+        self._degradation = degradation
         self._clock = clock
         self._dampers: dict[int, FlapDamper] = {}  # From a worker's first answer, across restarts.
 
@@ -63,6 +67,10 @@ class AvailabilityTracker:
             damper.record_state(now, is_failed=worker_id not in live_ids)
             if worker_id in live_ids and now < damper.hold_down_ends_at:
                 levels[worker_id] = Availability.UNRELIABLE
+        # A slow device only gets fewer layers, but any stage would pay for a slow network.
+        if all(level is Availability.AVAILABLE for level in levels.values()):
+            for worker_id in filter(self._degradation.is_network_avoided, levels):
+                levels[worker_id] = Availability.DRAINING
         return levels
 
     def _classify_worker(self, role: UpdateReplica, reported_ids: Collection[int]) -> Availability:

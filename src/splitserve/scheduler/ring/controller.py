@@ -18,6 +18,7 @@ from splitserve.placement.routes import WorkerRoute, list_stages
 from splitserve.placement.topology import ReplicaId
 from splitserve.protocol.scheduler import Health, UpdateReplica
 from splitserve.protocol.worker import AssignLayers, Report
+from splitserve.scheduler.health.degradation import DegradationMonitor
 from splitserve.scheduler.health.failure_detector import URGENT_POLL_INTERVAL_S, FailureDetector
 from splitserve.scheduler.kv.inventory import KvInventory
 from splitserve.scheduler.replicas import ReplicaTable
@@ -42,6 +43,7 @@ class RingController:
         workers: WorkerTable,
         replicas: ReplicaTable,
         detector: FailureDetector,
+        degradation: DegradationMonitor,
         inventory: KvInventory,
         clock: Clock,
     ) -> None:
@@ -53,9 +55,10 @@ class RingController:
         self._workers = workers
         self._replicas = replicas
         self._detector = detector
+        self._degradation = degradation
         self._inventory = inventory
         self._clock = clock
-        self._tracker = AvailabilityTracker(detector, clock)
+        self._tracker = AvailabilityTracker(detector, degradation, clock)
         self._levels: dict[int, Availability] = {}
         self._move_timer = IntervalTimer(clock, MOVE_INTERVAL_S)
         self._has_replicas_changed = False
@@ -171,7 +174,7 @@ class RingController:
             usable=frozenset(replica.shard for replica in usable),
             synced=frozenset(replica.shard for replica in usable if replica.is_in_sync),
             loaded=frozenset(replica.shard for replica in hosted if replica.is_loaded),
-            speed=role.assignment.speed,
+            speed=role.assignment.speed / self._degradation.get_slowdown(role.worker_id),
             read_rate=self._get_relative_read_rate(role.worker_id),
         )
 
