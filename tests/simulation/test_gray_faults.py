@@ -71,16 +71,22 @@ def test_healthy_cluster_repeats_and_reroutes_nothing(session_count):
 
 
 @pytest.mark.parametrize(
-    ("fault", "worker_id"), [("slow:3", 3), ("slow:3", 7), ("slow:10", 0), ("delay:20:50", 3)]
+    ("fault", "worker_id", "settling_s"),
+    [
+        ("slow:3", 3, SETTLING_S),
+        ("slow:3", 7, SETTLING_S),
+        ("delay:20:50", 3, SETTLING_S),
+        ("slow:10", 0, 8),  # Each layer move waits for the slow steps of the previous route.
+    ],
 )
-def test_ring_moves_layers_off_a_degraded_worker_until_it_recovers(fault, worker_id):
+def test_ring_moves_layers_off_a_degraded_worker_until_it_recovers(fault, worker_id, settling_s):
     world = TimedRingWorld(Ring(8, PROFILE.session_count, BackupLayout.MIXED))
     world.wait_until_healthy()
     world.clients = [users := Users(world, session_count=6)]
     world.engine.run_for(WARM_UP_S)
     healthy_rate, healthy_route = users.measure_load(1).min_rate, world.get_mover().route
     inject_gray_fault(world, worker_id, fault)
-    world.engine.run_for(SETTLING_S)
+    world.engine.run_for(settling_s)
     assert users.measure_load(MEASUREMENT_S).min_rate > 0.9 * healthy_rate
     assert f"worker-{worker_id} " in world.get_status().reason
     heal_gray_faults(world)

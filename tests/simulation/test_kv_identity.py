@@ -74,7 +74,7 @@ def test_late_checkpoint_with_repeated_generations_is_not_used(repeated_generati
 
 
 def test_late_checkpoint_fails_without_the_header_comparison(monkeypatch, repeated_generations):
-    monkeypatch.setattr(block_manager.BlockManager, "has_conflict", lambda *_: False)
+    monkeypatch.setattr(block_manager.BlockManager, "find_conflicts", lambda *_: set())
     with pytest.raises(ViolationError, match=r"P1: a token is wrong|a session is stuck"):
         run_late_checkpoints()
 

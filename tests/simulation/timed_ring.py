@@ -36,7 +36,7 @@ class TimedRingWorker(RingWorker, roverlake.TimedWorker):
         self.core.attach_empty_pool(handle, self.create_layout())
         for layer, size in enumerate(self.world.placement.shard_sizes):
             buffer = BufferSpec(str(layer), (BlobSpec("", size.weight_bytes),))
-            self.core.define_layer(layer, LayerDefinition(str(layer), buffers=(buffer,)))
+            self.core.layers.define_layer(layer, LayerDefinition(str(layer), buffers=(buffer,)))
 
 
 class TimedRingWorld(RingWorld):

@@ -234,7 +234,7 @@ class SchedulerCore:
         router = self.replicas.build_router(avoids_degradations=False)
         for route in filter(None, router.preferred_routes):
             if not router.get_penalty(route):
-                self._probes.request_probe(route)
+                self._probes.request_probe(route, shares_block=True)
 
     def _update_health(self) -> None:
         worker_states, link_states = self.detector.update_health_states()

@@ -23,6 +23,7 @@ from splitserve.scheduler.router import (
 MAX_IN_SYNC_LAG_TOKENS = 512
 CAUGHT_UP_LAG_TOKENS = 16
 DEGRADED_COST = DRAINING_COST - 1  # A slow worker is better than a draining or a suspect one.
+LINK_END_COST = 2  # Either end of a link that loses steps may lose them on its other links too.
 
 
 class ReplicaState(Enum):
@@ -232,4 +233,6 @@ class ReplicaTable:
             cost += DRAINING_COST
         if self._degradation.is_avoided(replica.worker_id):
             cost += degraded_cost
+        if any(replica.worker_id in link for link in self._detector.find_unhealthy_links()):
+            cost += LINK_END_COST
         return Candidate(replica.replica_id, replica.replica_index, cost)

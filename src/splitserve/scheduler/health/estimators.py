@@ -8,6 +8,7 @@ from splitserve.timeouts import Timeouts
 
 MIN_HOLD_DOWN_S = 0.5
 MAX_HOLD_DOWN_S = 8.0
+HOLD_DOWN_GROWTH = 4  # A lossy link reaches the maximum with its second relapse.
 FLAP_WINDOW_S = 2.0
 JITTER_HALF_LIFE_S = 5.0
 
@@ -35,8 +36,8 @@ class HealthState:
         if evidence > Health.HEALTHY:
             if previous == Health.HEALTHY:
                 is_flapping = now - self._hold_down_ends_at < FLAP_WINDOW_S
-                doubled_s = min(2 * self._hold_down_s, MAX_HOLD_DOWN_S)
-                self._hold_down_s = doubled_s if is_flapping else MIN_HOLD_DOWN_S
+                longer_s = min(HOLD_DOWN_GROWTH * self._hold_down_s, MAX_HOLD_DOWN_S)
+                self._hold_down_s = longer_s if is_flapping else MIN_HOLD_DOWN_S
             self.health, self.reason = evidence, reason
             self._hold_down_ends_at = now + self._hold_down_s
         elif now < self._hold_down_ends_at:

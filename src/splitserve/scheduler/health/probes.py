@@ -37,19 +37,20 @@ class ProbeTable:
         self._blocks = blocks
         self._builder = builder
         self._probes: dict[int, Probe] = {}  # By step id.
-        self._requested_routes: dict[Route, None] = {}
+        self._requested_routes: dict[Route, bool] = {}  # With `shares_block`.
         self._timer = IntervalTimer(clock, PROBE_INTERVAL_S)
 
     def has_probe(self, route: Route) -> bool:
         return any(probe.route == route for probe in self._probes.values())
 
-    def request_probe(self, route: Route) -> None:
-        self._requested_routes[route] = None
+    def request_probe(self, route: Route, *, shares_block: bool = False) -> None:
+        """With `shares_block`, the probe takes no capacity while any sequence runs."""
+        self._requested_routes[route] = shares_block and self._requested_routes.get(route, True)
 
     def request_periodic_probes(self, routes: list[Route]) -> None:
         """Request a probe of each route, at most once per `PROBE_INTERVAL_S`."""
         if self._timer.restart_if_due():
-            self._requested_routes.update(dict.fromkeys(routes))
+            self._requested_routes.update(dict.fromkeys(routes, False))
 
     def start_requested_probes(
         self, epoch: int, running: Collection[Sequence]
@@ -57,9 +58,10 @@ class ProbeTable:
         """Return a step for each requested route that has no probe in flight."""
         messages = []
         while self._requested_routes:
-            route, _ = self._requested_routes.popitem()
+            route, shares_block = self._requested_routes.popitem()
             if not self.has_probe(route):
-                latest_sequence = list(running)[-1] if running else None
+                shares_block |= self._blocks.available_count == 0
+                latest_sequence = list(running)[-1] if running and shares_block else None
                 step = self._create_probe(route, epoch, latest_sequence)
                 messages.append(SendToWorker(step.route[0], step))
         return messages
@@ -82,8 +84,8 @@ class ProbeTable:
                 self.pop_probe(step_id)
 
     def _create_probe(self, route: Route, epoch: int, running: Sequence | None) -> Step:
-        """Return a step for `route[0]`. In a full pool, it repeats position 0 of `running`."""
-        if running and self._blocks.available_count == 0:
+        """Return a step for `route[0]`. It repeats position 0 of `running`, if that is given."""
+        if running:
             sequence = _create_sequence(running.tokens[0])
             self._blocks.allocate_sequence(sequence, PrefixMatch(running.blocks[:1], None, 0))
         else:
