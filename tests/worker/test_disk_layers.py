@@ -26,8 +26,8 @@ from splitserve.protocol.worker import (
     Residency,
     StepResult,
 )
+from splitserve.worker.block_store import pager, write_back
 from splitserve.worker.block_store import store as block_store
-from splitserve.worker.block_store import write_back
 from splitserve.worker.block_store.file import BlockFile
 from splitserve.worker.disk import monitor as disk_monitor
 from splitserve.worker.layers import disk_scrub
@@ -248,7 +248,8 @@ async def test_full_disk_loses_only_the_backup_until_it_recovers(
     assert await continue_on_backup(pair) == expected_tokens
 
 
-async def test_disk_that_falls_behind_is_reported_and_memory_stays_bounded(pair):
+async def test_disk_that_falls_behind_is_reported_and_memory_stays_bounded(pair, monkeypatch):
+    monkeypatch.setattr(pager, "CONGESTION_TIMEOUT_S", 0.1)
     released, write_blocks = threading.Event(), BlockFile.write_blocks
 
     def write_when_released(*arguments):
@@ -263,6 +264,18 @@ async def test_disk_that_falls_behind_is_reported_and_memory_stays_bounded(pair)
         finally:
             released.set()
     await pair.fetch_all_blocks()
+
+
+async def test_slow_sync_loses_no_kv(pair):
+    released = threading.Event()
+    with mock.patch.object(os, "fdatasync", side_effect=lambda _: released.wait(TIMEOUT_S)) as sync:
+        try:
+            await pair.run_step((0,), [1] * 16, 0, create_chain([39], 300))
+            await wait_until(lambda: sync.call_count == 2)  # Both workers.
+            await add_tails(pair, range(40, 40 + 2 * LAYOUT.tail_block_count))
+            assert sync.call_count == 2
+        finally:
+            released.set()
 
 
 @pytest.mark.parametrize("seed", range(4))

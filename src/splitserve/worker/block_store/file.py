@@ -132,10 +132,11 @@ class BlockFile:
         self._write_data(0, preamble.ljust(ALIGNMENT, b"\0"))
 
     def sync_changes(self) -> None:
-        with self._monitor.track_write():
-            os.fdatasync(self.descriptor)
+        """Make the earlier writes durable. It may run beside any other method."""
+        with self._monitor.track_write(), self.path.open("rb", buffering=0) as file:
+            os.fdatasync(file)
             if not self._monitor.uses_page_cache:
-                os.posix_fadvise(self.descriptor, self._images_offset, 0, os.POSIX_FADV_DONTNEED)
+                os.posix_fadvise(file.fileno(), self._images_offset, 0, os.POSIX_FADV_DONTNEED)
 
     def _encode_entry(self, stored: StoredBlock) -> bytes:
         header = _ENTRY_HEADER.pack(msgspec.msgpack.encode(stored.header))

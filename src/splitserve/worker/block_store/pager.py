@@ -6,6 +6,7 @@ lost, which the coordinator sees as a lower valid length.
 """
 
 import asyncio
+import time
 from collections.abc import Collection
 
 import numpy as np
@@ -17,8 +18,10 @@ from splitserve.worker.block_store.image_reader import ImageReader
 from splitserve.worker.disk.reader import DiskReader
 from splitserve.worker.kv.cache import KvCache
 
-# Above this share of `tail_block_count`, the oldest partial pages go to disk and fetches pause.
-TAIL_WATERMARK = 7 / 8
+# Shares of `tail_block_count`.
+TAIL_WATERMARK = 7 / 8  # Above it, the oldest partial pages go to disk.
+CONGESTION_WATERMARK = 15 / 16  # Above it, fetches pause.
+CONGESTION_TIMEOUT_S = 3.0  # A shorter congestion is a burst, and no fault of the disk.
 MAX_JOINED_PAGES = 32  # Per iteration of the event loop.
 
 
@@ -35,6 +38,7 @@ class Pager:
         self._device = device
         self._disk = disk
         self._pages = cache.table.pages
+        self._uncongested_at = time.monotonic()
         self._watermark = int(TAIL_WATERMARK * cache.layout.tail_block_count)
 
     def detach_file(self) -> None:
@@ -87,17 +91,21 @@ class Pager:
     def trim_tails(self, layers: Collection[int]) -> None:
         """Release the pages that `layers`, which are sparse, must not or need not keep."""
         self.cache.congested_layers = set() if self.file else set(layers)
+        tail_block_count = self.cache.layout.tail_block_count
         for layer in layers:
             blocks = self._pages.list_resident_blocks(layer)
             if len(blocks) <= self._watermark:
                 continue
             released_blocks = self._select_released_blocks(layer, blocks)
-            if self._make_absent(layer, released_blocks) and self.file:
-                self._disk.monitor.record_problem("the disk is too slow for the KV of its backups")
+            self._make_absent(layer, released_blocks)
             for block in released_blocks.tolist():
                 self._device.erase_kv_page(layer, block, 0)
-            if len(blocks) - len(released_blocks) > self._watermark:
+            if len(blocks) - len(released_blocks) > CONGESTION_WATERMARK * tail_block_count:
                 self.cache.congested_layers.add(layer)
+        if not (self.file and self.cache.congested_layers):
+            self._uncongested_at = time.monotonic()
+        elif time.monotonic() - self._uncongested_at > CONGESTION_TIMEOUT_S:
+            self._disk.monitor.record_problem("the disk is too slow for the KV of its backups")
 
     async def join_split_pages(self, layer: int) -> None:
         """Read the absent tokens of each page that has grown, or is the copy of an absent page."""
@@ -140,16 +148,16 @@ class Pager:
         # Full pages first, then the least recently changed.
         ages = self.cache.table.changed_at[resident_blocks] * is_partial
         blocks = resident_blocks[np.argsort(ages, kind="stable")]
-        kept_count = min(int(is_partial.sum()), self._watermark)
-        candidates = blocks[: len(blocks) - kept_count]
-        is_dirty = pages.valid_lengths[layer, candidates] > pages.stored_lengths[layer, candidates]
-        self.is_write_due[candidates[is_dirty]] = True
-        is_dirty |= self.is_writing[candidates]
-        excess_count = max(kept_count + int(is_dirty.sum()) - layout.tail_block_count, 0)
-        return np.append(candidates[~is_dirty], candidates[is_dirty][:excess_count])
+        is_dirty = pages.valid_lengths[layer, blocks] > pages.stored_lengths[layer, blocks]
+        is_surplus = np.arange(len(blocks))[::-1] >= min(is_partial.sum(), self._watermark)
+        self.is_write_due[blocks[is_surplus & is_dirty]] = True
+        is_dirty |= self.is_writing[blocks]
+        # Beyond the limit, newer clean pages leave too, and only then do dirty ones lose tokens.
+        count = max((is_surplus & ~is_dirty).sum(), len(blocks) - layout.tail_block_count)
+        return blocks[np.argsort(is_dirty, kind="stable")[:count]]
 
-    def _make_absent(self, layer: int, blocks: Blocks) -> int:
-        """Keep only the stored tokens of the pages. Return how many pages lost tokens."""
+    def _make_absent(self, layer: int, blocks: Blocks) -> None:
+        """Keep only the stored tokens of the pages."""
         pages = self._pages
         pages.stored_lengths[layer, blocks[self.is_writing[blocks]]] = 0  # Not readable so far.
         stored_lengths = pages.stored_lengths[layer, blocks]
@@ -158,7 +166,6 @@ class Pager:
         if len(truncated_blocks):
             pages.sealed_checksums[layer, truncated_blocks] = 0
             self.cache.table.mark_changed(truncated_blocks)
-        return len(truncated_blocks)
 
     def _lose_pages(self, layer: int, blocks: Blocks) -> None:
         if len(blocks):

@@ -7,12 +7,11 @@ empty one after a disk error. One thread changes the file, so its operations tak
 import asyncio
 import contextlib
 import logging
-import math
-import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import NoReturn, TypeVar, TypeVarTuple
 
+from splitserve.errors import get_first_error
 from splitserve.worker.block_store.file import BlockDirectory, BlockFile
 from splitserve.worker.block_store.pager import Pager
 from splitserve.worker.block_store.write_back import WriteBack
@@ -36,11 +35,13 @@ class BlockStore:
 
     def __init__(self, directory: BlockDirectory, *, is_enabled: bool = True) -> None:
         self.problem: str | None = None  # Set from a failure until the file is complete again.
-        self.is_paused = False  # Then it writes only on request, and leaves the disk to a load.
+        self.writes_idle_pages = True  # Cleared while an urgent load needs the disk.
         self._retry_delay_s = MIN_RETRY_DELAY_S
         self._directory = directory
         self.is_enabled = is_enabled
         self._thread = ThreadPoolExecutor(1, "block-store")
+        # A sync can take seconds, and the tails of the layers on disk cannot wait that long.
+        self._sync_thread = ThreadPoolExecutor(1, "block-store-sync")
         self._task: asyncio.Task[None] | None = None
         self._write_request = asyncio.Event()
 
@@ -80,7 +81,7 @@ class BlockStore:
                 finish_restore()
                 await self._store_changes(pager, file)
             except Exception as error:  # Whatever the cause, the worker can serve meanwhile.
-                self._record_problem(error)
+                self._record_problem(get_first_error(error))
             pager.detach_file()
             finish_restore()
             # Dropped blocks would stay in the file, and a log node may need the space.
@@ -100,28 +101,38 @@ class BlockStore:
         return file
 
     async def _store_changes(self, pager: Pager, file: BlockFile) -> NoReturn:
+        write_back = WriteBack(pager, file)
+        await self._write_batches(write_back, file)
         await self._run_blocking(self._directory.sync_directory)
-        write_back, sync_at = WriteBack(pager, file), 0.0
-        while True:
-            self._write_request.clear()
-            async for batch in write_back.generate_batches():
-                sync_at = min(sync_at, time.monotonic() + SYNC_INTERVAL_S)
-                await self._run_blocking(file.write_blocks, batch)
-            if time.monotonic() >= sync_at:
-                sync_at = math.inf
-                await self._run_blocking(file.sync_changes)
-                self._clear_problem()
-            await self._wait_until_due()
+        is_unsynced = asyncio.Event()
+        is_unsynced.set()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._repeat_syncs(file, is_unsynced))
+            while True:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(WRITE_INTERVAL_S):
+                        await self._write_request.wait()
+                self._write_request.clear()
+                if await self._write_batches(write_back, file):
+                    is_unsynced.set()
 
-    async def _wait_until_due(self) -> None:
-        while True:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(WRITE_INTERVAL_S):
-                    await self._write_request.wait()
-            if self._write_request.is_set() or not self.is_paused:
-                return
+    async def _write_batches(self, write_back: WriteBack, file: BlockFile) -> int:
+        """Write the updates that are due, and return their number."""
+        update_count = 0
+        async for batch in write_back.generate_batches(includes_idle=self.writes_idle_pages):
+            await self._run_blocking(file.write_blocks, batch)
+            update_count += len(batch)
+        return update_count
 
-    def _record_problem(self, error: Exception) -> None:
+    async def _repeat_syncs(self, file: BlockFile, is_unsynced: asyncio.Event) -> NoReturn:
+        while True:
+            await is_unsynced.wait()
+            is_unsynced.clear()
+            await asyncio.wrap_future(self._sync_thread.submit(file.sync_changes))
+            self._clear_problem()
+            await asyncio.sleep(SYNC_INTERVAL_S)
+
+    def _record_problem(self, error: BaseException) -> None:
         cause = getattr(error, "strerror", None) or str(error) or type(error).__name__
         problem = f"KV checkpoints are disabled until the disk works again: {cause}"
         if problem != self.problem:

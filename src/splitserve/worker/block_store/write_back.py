@@ -5,6 +5,7 @@ locks.
 """
 
 import asyncio
+import math
 import time
 from collections.abc import AsyncIterator
 
@@ -31,12 +32,12 @@ class WriteBack:
         self._is_pending = np.zeros(cache.layout.block_count, np.bool_)
         self._change_times = np.zeros(cache.layout.block_count)
 
-    async def generate_batches(self) -> AsyncIterator[list[BlockUpdate]]:
+    async def generate_batches(self, *, includes_idle: bool) -> AsyncIterator[list[BlockUpdate]]:
         """Yield the updates that are due. The caller writes each batch before it takes the next."""
-        due_blocks = self._scan_blocks()
+        due_blocks = self._scan_blocks(IDLE_TIMEOUT_S if includes_idle else math.inf)
         # After the scan, so that no batch erases the source of a copy that has not been read.
-        for layer in self._cache.table.hosted_layers - self._pager.loaded_layers:
-            await self._pager.join_split_pages(layer)
+        sparse_layers = self._cache.table.hosted_layers - self._pager.loaded_layers
+        await asyncio.gather(*map(self._pager.join_split_pages, sparse_layers))
         batch, batch_bytes = [], 0
         for index, (block, is_due) in enumerate(due_blocks, 1):
             batch.append(update := await self._prepare_update(block, is_due))
@@ -50,7 +51,7 @@ class WriteBack:
                 self._pager.is_writing[:] = False
                 batch, batch_bytes = [], 0
 
-    def _scan_blocks(self) -> list[tuple[int, NDArray[np.bool_]]]:
+    def _scan_blocks(self, idle_timeout_s: float) -> list[tuple[int, NDArray[np.bool_]]]:
         """Return the blocks to update, each with a mask of the layers to write."""
         table, now = self._cache.table, time.monotonic()
         changed_blocks = table.list_changed_blocks(self._change_count)
@@ -62,7 +63,7 @@ class WriteBack:
         stored_lengths = self._pages.stored_lengths.take(blocks, axis=1)
         is_dirty = valid_lengths > stored_lengths
         is_obsolete = self._file.slot_lengths.take(blocks, axis=1) != stored_lengths
-        is_idle = self._change_times[blocks] + IDLE_TIMEOUT_S <= now
+        is_idle = self._change_times[blocks] + idle_timeout_s <= now
         is_full = valid_lengths == table.block_size
         is_due = is_dirty & (is_full | is_idle | self._pager.is_write_due[blocks])
         self._pager.is_write_due[:] = False

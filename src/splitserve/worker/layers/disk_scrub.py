@@ -32,6 +32,8 @@ async def scrub_disk_layers(layers: LayerSet, pager: Pager, store: BlobStore) ->
         random.shuffle(checks)  # Every load interrupts a pass.
         for size, run_check in checks:
             await asyncio.sleep(max(duration_s / MAX_DISK_SHARE, MIN_PAUSE_S))
+            if store.disk.monitor.is_hung:  # Every check would fail, and discard intact data.
+                continue
             if len(scratch) < size:  # Populated, because page faults would lower the measured rate.
                 flags = mmap.MAP_PRIVATE | mmap.MAP_POPULATE
                 scratch = memoryview(await asyncio.to_thread(mmap.mmap, -1, size, flags))

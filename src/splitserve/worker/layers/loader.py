@@ -84,7 +84,7 @@ class LayerLoader:
 
     def handle_tick(self) -> None:
         self._pager.trim_tails(self._list_disk_layers())
-        if self._pager.cache.congested_layers:
+        if self._pager.is_write_due.any():
             self._block_store.request_write()
 
     def close(self) -> None:
@@ -145,8 +145,8 @@ class LayerLoader:
         pending = [layer for layer in layers.targets if layers.residency[layer] < Residency.MEMORY]
         urgent = [layer for layer in pending if layer in served]
         # A download takes long, and leaves the disk idle.
-        self._block_store.is_paused = (
-            bool(urgent) and layers.residency[urgent[0]] == Residency.LOADING
+        self._block_store.writes_idle_pages = (
+            not urgent or layers.residency[urgent[0]] == Residency.STAGING
         )
         if not urgent and served <= layers.definitions.keys():
             self._served_loaded.set()
