@@ -162,6 +162,7 @@ def test_slow_node_answers_unless_it_is_also_paused(directory):
         (("cut-link", "worker-0", "absent"), "unknown node 'absent'"),
         (("cut-link", "worker-0"), "requires a --peer"),
         (("pause", "worker-0", "worker-1"), "--peer applies to cut-link"),
+        (("slow-disk", "log-0"), "slow-disk applies to workers"),
         (("pause", None), "requires NODE"),
         (("pause", "worker-0", None, -1), "--duration must be positive"),
         (("kill", "worker-0", None, 1), "--duration does not apply"),
@@ -175,6 +176,15 @@ def test_slow_node_answers_unless_it_is_also_paused(directory):
 def test_invalid_fault_is_refused(directory, arguments, message):
     with pytest.raises(UserError, match=message):
         inject_fault(directory, *arguments)
+
+
+def test_slow_disk_lasts_until_it_is_healed(directory):
+    path = directory / "disks" / "worker-0.json"
+    inject_fault(directory, "slow-disk", "worker-0")
+    inject_fault(directory, "slow-disk", "worker-0", duration_s=0.01)
+    assert path.exists()
+    inject_fault(directory, "heal", "worker-0")
+    assert not path.exists()
 
 
 def test_fault_requires_a_running_cluster(tmp_path):
