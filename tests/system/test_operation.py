@@ -14,10 +14,11 @@ def get_node(status, name):
     return next(node for node in status["nodes"] if node["name"] == name)
 
 
-def test_failed_nodes_are_named_and_events_outlive_their_gateway(cluster):
+def test_failed_nodes_are_named_and_events_outlive_their_gateway(create_cluster):
     def read_events():
         return str(cluster.send_request("GET", "/activity", gateway_index=1)[1]["events"])
 
+    cluster = create_cluster("--shards=2", "--log-store=journal")  # etcd reports no version.
     status = cluster.wait_for_status(
         lambda status: all(node["version"] == VERSION for node in status["nodes"]), "all versions"
     )

@@ -196,7 +196,10 @@ def open_launcher(directory: Path, options: ClusterOptions) -> Iterator[Launcher
         with (
             contextlib.closing(_start_network(topology, cores, reservations)) as network,
             contextlib.closing(ProcessTable(lock_descriptor)) as processes,
+            contextlib.ExitStack() as interrupts,
         ):
+            for node in topology.get_nodes("gateway"):  # After SIGTERM, it would await its streams.
+                interrupts.callback(processes.send_signal, node.name, signal.SIGINT)
             yield Launcher(paths, topology, cores, processes, network)
 
 

@@ -211,4 +211,12 @@ class CoordinatorServer:
 
 
 def _describe_member(member: MemberHealth) -> NodeStatus:
-    return NodeStatus(member.name, "log", member.address, member.state, member.detail)
+    return NodeStatus(
+        member.name,
+        "log",
+        member.address,
+        member.state,
+        member.detail,
+        member.version,
+        member.clock_offset_s,
+    )

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from typing import NoReturn, Self, TypeVar
 
@@ -23,7 +24,6 @@ from splitserve.tokenlog.store import (
     KeyRange,
     LeadershipLostError,
     MemberHealth,
-    MemberState,
     StoreError,
     Transaction,
 )
@@ -223,17 +223,24 @@ class QuorumStore:
         raise StoreError("the token log no longer has the requested revision")
 
     def _assess_member(self, link: NodeLink, has_responded: bool) -> MemberHealth:
-        state: MemberState = "unreachable"
-        detail = f"{link.failure_reason or 'no response'}; check its process and its network"
-        if link.status and has_responded:
-            replica = link.status.replica
-            state, detail = replica.state, replica.detail
-            revisions = (status.replica.revision for status in self._nodes.get_voters())
-            lag = max(revisions, default=0) - replica.revision
-            if state == "healthy" and lag > MAX_HEALTHY_LAG:
-                state = "lagging"
-                detail = "it is behind the other nodes; check its disk and its network"
-        return MemberHealth(link.name, link.address, state, detail)
+        if not (link.status and has_responded):
+            detail = f"{link.failure_reason or 'no response'}; check its process and its network"
+            return MemberHealth(link.name, link.address, "unreachable", detail)
+        replica = link.status.replica
+        state, detail = replica.state, replica.detail
+        revisions = (status.replica.revision for status in self._nodes.get_voters())
+        lag = max(revisions, default=0) - replica.revision
+        if state == "healthy" and lag > MAX_HEALTHY_LAG:
+            state = "lagging"
+            detail = "it is behind the other nodes; check its disk and its network"
+        return MemberHealth(
+            link.name,
+            link.address,
+            state,
+            detail,
+            version=link.status.version,
+            clock_offset_s=round(link.status.unix_time - time.time()),
+        )
 
     def _describe_members(self) -> str:
         members = (self._assess_member(link, True) for link in self._nodes.links)

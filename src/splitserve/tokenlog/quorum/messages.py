@@ -1,8 +1,12 @@
 """The quorum journal's messages. All are one-way, and may be lost, repeated or reordered."""
 
+import time
 from collections.abc import Callable, Hashable
 
+import msgspec
+
 from splitserve.protocol.message import Message
+from splitserve.protocol.nodes import VERSION
 from splitserve.tokenlog.quorum.state import DurableState, Entry, Position, Proposal, Term
 from splitserve.tokenlog.store import Item, KeyRange, MemberState
 
@@ -92,6 +96,8 @@ class NodeStatus(Message):
     used_bytes: int
     quota_bytes: int
     log_names: list[str]
+    version: str = VERSION
+    unix_time: float = msgspec.field(default_factory=time.time)  # Only to report clock skew.
 
 
 class ReadPage(Message):
