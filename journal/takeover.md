@@ -1,5 +1,7 @@
 # The time of a coordinator takeover
 
+This entry describes the rebuild that a cold start still needs. [A hot standby](hot-standby.md) has replaced it otherwise.
+
 Figures are rough: a local `demo` cluster with 200 MB workers on a busy host, 200 sessions of about
 7,500 tokens, and about 2,000 finished sessions in the KV cache. The host's load differed between the
 rows, so they do not isolate any change.

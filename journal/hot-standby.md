@@ -1,0 +1,93 @@
+# A hot standby, and schedulers that restart alone
+
+## Problem
+
+At 200 sessions of 8,000 tokens, a coordinator's fault stalled clients for 1.1 to 1.7 s, and a scheduler's
+stalled every group for 1.5 to 3 s. The targets are 300 ms for a kill, 600 ms for a freeze and 150 ms for a
+planned stop. About 110 ms cannot be removed: a session has waited up to 50 ms when the fault occurs, its
+next step takes 36 ms, and then there are an election and a commit.
+
+| Phase | [Before](takeover.md) | Now |
+|---|---|---|
+| Detection | 0.7 s | None for a kill or a resignation, 0.3 s for silence |
+| The scheduler's connections, inventories and adoption | 0.17 s; 371 kB per worker, which is 74 ms at 40 Mbit/s | Three round trips; about 4 kB per worker |
+| Starting the sequences, and one step | 0.16 to 0.24 s; 6 MB of prompts, and 200 block copies on every worker | No prompt and no copy |
+| Restoring the prefix cache | 1.1 s, in the background | Done in advance |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Schedulers outlive the coordinator | Not built: they share its machine, so the loss of that machine would still be slow |
+| The active scheduler streams its state to the standby | Not built: it needs a connection between coordinators, a snapshot protocol, and work on the step path |
+| Keep only the block tree ready, and start sequences by copy-on-write | Measured below: it leaves most of the remaining CPU time |
+| A shadow lists the workers' block headers, and gets their tokens from the log | Chosen. It serves a takeover and a lone restart, and a cold start is the same code with an empty mirror |
+| Follow the log through a stream of transactions | etcd has no confirmed stream. Reads every 0.1 s work on both stores, and the leader's replay overlaps the workers' handshakes |
+
+The scheduler's CPU time for 6,000 blocks on twelve workers, in three runs each on a busy host:
+
+| Variant | Block tree, ms | Blocks of 200 sequences, ms |
+|---|---|---|
+| No shadow, copy-on-write | 106, 92, 93 | 49, 47, 47 |
+| No shadow, continuing in place | 62, 51, 62 | 17, 16, 16 |
+| Shadow, copy-on-write | 5, 5, 5 | 22, 22, 21 |
+| Shadow, continuing in place | 5, 5, 5 | 8, 8, 8 |
+
+The first two rows build the tree with the same code, so their difference there is the host's noise.
+
+Every coordinator follows the log and keeps shadows during its own term too. That costs one more process per
+group and one more reader of the log, and makes a deposed coordinator ready at once.
+
+## Results
+
+The longest gap in the simulation of `roverlake` at full load, for five seeds. It charges no CPU time.
+
+| Fault | Longest gap, ms |
+|---|---|
+| None (three seeds) | 61, 60, 61 |
+| Coordinator, detected within 25 ms | 108, 146, 113, 116, 115 |
+| The same, with the sessions resuming in random order | 129, 178, 131, 143, 135 |
+| Coordinator, detected 0.1 s later | 208, 238, 209, 203, 209 |
+| Coordinator, detected 0.3 s later | 409, 437, 404, 404, 405 |
+| Scheduler killed | 122, 148, 138, 121, 140 |
+| Scheduler frozen | 408, 432, 438, 417, 434 |
+
+## The goal of 200 ms for a freeze: missed
+
+A freeze costs its detection time plus 110 ms plus CPU time, so even a timeout of 0.1 s misses the goal.
+Batches that circulate without the coordinator were budgeted, and not built. Their tokens still need a
+leader to commit them, so they would save only the scheduler's start and the first step, about 50 ms. That
+leaves a timeout of about 0.1 s, and healthy hosts have shown pauses of 170 ms. Only two concurrent writers
+would remove the detection time. The journal's one writer and one entry in flight are what make its election
+cheap and its model small enough to check, and every step would have to be reported twice.
+
+## Degraded coordinators
+
+Token rates cannot be compared, because a standby has none. Both coordinators can probe the same workers.
+The thresholds follow from the faults: the smallest delay to detect is 20 ms, so the leader must be 12 ms
+and twice slower, for most of five workers. One late probe stays in the mean for 1.5 s, so the condition
+must last 2 s. A probe is timed from when it was due, or a process that runs 6 ms in every 66 would look healthy.
+
+A fixed pause after each takeover would prevent flapping, but would also ignore a second fault. Instead a
+coordinator assumes that it would be at least as slow as it was at best during its last term.
+
+## What was deleted, and what was not
+
+The heap reserve, the second way to load sessions, the chunk cache and its timer, and the per-term prefetch
+are gone. Spare connections remain, because a handshake per worker would use up the budget. Prefix recovery,
+the 3 s in which a new scheduler is no outage, and the limits per event remain for cold starts. The wait for
+the last inventories is now as long as the first route took, so a dead worker costs a prepared takeover
+some tens of milliseconds instead of 300.
+
+## Failures and wrong guesses
+
+- A restarted scheduler had its sequences after 26 ms and sent its first step after 105 ms, because its
+  lease came with the next renewal. The gap was 210 ms. Only a trace in virtual time showed it.
+- A new cluster's first leader was deposed as degraded while it sent the weights. Probes during weight
+  transfers are now discarded.
+- Orphans must keep their place in the inventory. A paged listing shows children before their parents, and
+  a length that is reset later is never reported again, because reports list only changes.
+- A shadow must not erase a deleted session's blocks: the active scheduler may keep them for the
+  conversation's next turn, whose blocks would then be orphans. The new leader checks all tags instead.
+- One simulated gap of 173 ms looked like a fault of the resume order. The simulated gateway had not
+  counted the committed tokens that arrive with a new subscription's snapshot.
