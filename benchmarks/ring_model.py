@@ -26,8 +26,8 @@ def measure_ring(options, ring):
     world.wait_until_healthy()
     users = roverlake.Users(world, session_count=170 if ring.worker_count == 6 else 200)
     world.clients = [users]
-    world.engine.run_for(roverlake.WARM_UP_S)
-    healthy = users.measure_load(2)
+    world.engine.run_for(2 * roverlake.WARM_UP_S)
+    healthy = users.measure_load(5)
     victim = world.workers[ring.worker_count // 2]
     victim.pause_for(options.downtime)
     failover = users.measure_load(options.downtime - 2)

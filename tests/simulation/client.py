@@ -56,6 +56,10 @@ class SimulatedClient(Process):
         self._is_paused = False
         self.call_later(self._rng.uniform(0, 0.3), self.start_turn)
 
+    @property
+    def is_mid_answer(self):
+        return self._token_at is not None and len(self._expected) - len(self._received) > 2
+
     def repeat_command(self):
         """Send the open command to the present leader, as a gateway does after a takeover."""
         if self._build_command:

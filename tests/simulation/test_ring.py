@@ -91,6 +91,7 @@ def test_flapping_worker_stays_off_the_route():
     world = start_world()
     stalls_s = []
     for _ in range(8):
+        world.wait_until(lambda: any(c.is_mid_answer for c in world.clients), "no answer streams")
         world.workers[2].pause_for(1.5)
         world.engine.run_for(4)
         stalls_s.append(world.take_max_gap())

@@ -183,6 +183,8 @@ class SimulatedWorker(Process):
     def submit_run(self, graphs, batch):
         now, replica = self.engine.now, self.core.replica
         duration_s = (0.008 + 0.0002 * len(batch.positions)) * (10 if now < self.slow_until else 1)
+        topology = self.world.placement.topology
+        duration_s *= len(graphs) * topology.stage_count / topology.shard_count
         self.busy_until = max(now, self.busy_until) + duration_s
 
         def finish_run():

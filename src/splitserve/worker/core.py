@@ -141,6 +141,7 @@ class WorkerCore:
             case ChainedStep():
                 self._steps.add_chained_step(event, now)
             case StreamDue() if self.replica:
+                self._steps.send_trailing_pings()
                 self.replica.streamer.send_backlog(now)
             case Poll():
                 self._answer_poll(event, now)

@@ -196,13 +196,16 @@ class DegradationMonitor:
             return
         degradation.measured_at = self._clock.now
         is_held_down = self._count_windows_since(degradation.started_at) < degradation.hold_down
-        if excess.lower_s > MIN_SLOWDOWN * degradation.excess.median_s:
+        known_s = degradation.excess.median_s
+        if degradation.component is Component.DEVICE:  # In a ring, its stage may have changed.
+            known_s = (degradation.slowdown - 1) * excess.reference_s
+        if excess.lower_s > MIN_SLOWDOWN * known_s:
             degradation.excess = excess
         elif is_held_down:
             return
         elif excess.median_s < threshold_s / 2:
             self._end_degradation(subject)
-        elif excess.median_s < degradation.excess.median_s / 2:
+        elif excess.median_s < known_s / 2:
             degradation.excess = excess
 
     def _start_degradation(self, subject: Subject, excess: Excess) -> None:

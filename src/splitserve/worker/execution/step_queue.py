@@ -7,6 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 from xxhash import xxh3_64_digest
 
+from splitserve.protocol.peer import Ping
 from splitserve.protocol.worker import (
     ChainedStep,
     FinishedStep,
@@ -35,6 +36,7 @@ from splitserve.worker.replica import KvReplica
 MAX_WAITING_STEPS = 256
 MAX_SUBMITTED_STEPS = 2  # With the next step already checked, the device never waits for the core.
 MAX_FINISHED_STEPS = 1024
+MIN_PING_GAP_S = 0.012  # Between two steps on a link. On a busier link, the next step is the ping.
 _NO_POOL_REASON = "the worker has no KV pool"
 
 
@@ -79,6 +81,8 @@ class StepQueue:
         self._submitted: deque[_SubmittedStep] = deque()
         self._is_head_dependent = False  # The first waiting step needs an idle device.
         self._running_since = 0.0
+        self._forwarded_at: dict[int, float] = {}  # By the successor's worker id.
+        self._unpinged_ids: list[int] = []
         # With their end times.
         self._finished: deque[tuple[FinishedStep, float]] = deque(maxlen=MAX_FINISHED_STEPS)
 
@@ -106,8 +110,17 @@ class StepQueue:
         self.constraints.evict_constraints(now)
         self._chained.handle_tick(now)
 
+    def send_trailing_pings(self) -> None:
+        """Follow each step on a quiet link with a second packet.
+
+        If the step's last packet is lost, TCP then resends it at once instead of after 200 ms.
+        """
+        while self._unpinged_ids:
+            self._effects.append(SendToPeer(self._unpinged_ids.pop(), Ping()))
+
     def drop_fenced_steps(self) -> None:
         self._chained.discard_inputs()
+        self._unpinged_ids.clear()
         is_allowed = self._membership.is_step_allowed
         self._waiting = deque(item for item in self._waiting if is_allowed(item.step, item.origin))
 
@@ -262,7 +275,13 @@ class StepQueue:
             self.constraints.append_outputs(step.constraints, mask_positions, outputs)
         else:
             forwarded = replace(step, inputs=outputs, trace=trace, stage_index=stage.next_index)
-            self._effects.append(SendToPeer(step.route[stage.next_index], forwarded))
+            self._send_to_successor(step.route[stage.next_index], forwarded, now)
+
+    def _send_to_successor(self, worker_id: int, step: Step, now: float) -> None:
+        self._effects.append(SendToPeer(worker_id, step))
+        if now - self._forwarded_at.get(worker_id, now) > MIN_PING_GAP_S:
+            self._unpinged_ids.append(worker_id)
+        self._forwarded_at[worker_id] = now
 
     def _send_to_first_worker(self, step: Step, result: StepResult, now: float) -> None:
         if step.route[0] == step.route[-1]:
