@@ -17,8 +17,8 @@ from splitserve.protocol.session import (
     SessionSnapshot,
     SessionUpdate,
 )
-from splitserve.sessions.admission.controller import MIGRATION_DELAY_S
 from splitserve.sessions.table import DETACH_TIMEOUT_S
+from splitserve.timeouts import DEFAULT_TIMEOUTS
 from splitserve.tokenlog.entries import SessionFinished, StoredSession, TokensAppended
 from tests.sessions.harness import BLOCK_COUNT, BLOCK_SIZE, ManagerHarness, create_request
 
@@ -86,7 +86,7 @@ def test_migrated_session_ignores_the_output_of_its_old_group():
     harness = ManagerHarness(group_count=2)
     index, start = start_answer(harness)
     harness.send_group_message(index, GroupStatus(outage="shard 0 has no live copy"))
-    harness.advance_time(MIGRATION_DELAY_S + 0.1)
+    harness.advance_time(DEFAULT_TIMEOUTS.migration_delay_s + 0.1)
     new_index, new_start = harness.list_starts()[-1]
     assert (new_index, new_start.token_ids) == (1 - index, [7])
     assert (index, StopSequence(start.assignment_id)) in harness.commands

@@ -6,7 +6,7 @@ import pytest
 
 from splitserve.protocol.session import GetSession, SessionSnapshot, Unsubscribe
 from splitserve.sessions.admission.controller import RESERVATION_DURATION_S
-from splitserve.sessions.admission.groups import OUTAGE_GRACE_S
+from splitserve.timeouts import DEFAULT_TIMEOUTS
 from tests.simulation.harness import RecordingGateway, create_world, start_session
 
 
@@ -53,8 +53,8 @@ def test_new_session_waits_briefly_after_every_connection_is_reset(duration_s):
     gateway.open_session(0)
     world.engine.run_for(0.5)
     assert not gateway.replies
-    world.engine.run_for(OUTAGE_GRACE_S)
-    if duration_s < OUTAGE_GRACE_S:
+    world.engine.run_for(DEFAULT_TIMEOUTS.worker_down_s)
+    if duration_s < DEFAULT_TIMEOUTS.worker_down_s:
         assert isinstance(gateway.replies[0], SessionSnapshot)
     else:
         gateway.open_session(1)

@@ -29,7 +29,6 @@ class WorkerDisconnected:
 class KvPoolReady:
     worker_id: int
     handle: str
-    graph: str = ""
 
 
 @dataclass(slots=True)

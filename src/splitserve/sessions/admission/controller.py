@@ -21,7 +21,6 @@ from splitserve.settings import Settings
 MAX_STARTS_PER_CALL = 256  # The next tick continues, so the log's heartbeat is not delayed.
 MAX_UNCONFIRMED_BYTES = MAX_BODY_SIZE // 4  # Of requests on their way to the groups.
 RESERVATION_DURATION_S = 0.5
-MIGRATION_DELAY_S = 1.0  # A migration recomputes the whole context, which a reconnection does not.
 
 
 @dataclass(slots=True, eq=False)
@@ -167,7 +166,7 @@ class AdmissionController:
 
     def migrate_sessions(self) -> None:
         """Move the sessions of groups with an outage to others, as capacity allows."""
-        deadline = self._clock.now - MIGRATION_DELAY_S
+        deadline = self._clock.now - self._clock.timeouts.migration_delay_s
         sources = {g for g in self._groups.values() if g.outage and g.serving_at < deadline}
         if not sources:
             return

@@ -8,8 +8,6 @@ from splitserve.protocol.scheduler import GroupStatus
 from splitserve.sessions.admission.affinity import AffinityIndex
 from splitserve.sessions.admission.capacity import GroupCapacity
 
-OUTAGE_GRACE_S = 2.0  # As long as the failure detector waits for a silent worker.
-
 
 class GroupView:
     """One group's availability and load, with its capacity and its cached prefixes."""
@@ -77,7 +75,7 @@ class GroupViews(dict[int, GroupView]):
     def is_outage_new(self) -> bool:
         """Whether a reconnection or a standby's takeover may still end the outage in time."""
         serving_at = max(group.serving_at for group in self.values() if group.is_active)
-        return serving_at > 0 and self._clock.now < serving_at + OUTAGE_GRACE_S
+        return serving_at > 0 and self._clock.now < serving_at + self._clock.timeouts.worker_down_s
 
     def add_group(self, index: int, affinity: AffinityIndex | None) -> None:
         group = GroupView(index, self._modes, self._block_count, self._max_running)
