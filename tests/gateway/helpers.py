@@ -5,6 +5,9 @@ import contextlib
 import json
 import subprocess
 import sys
+from pathlib import Path
+
+ALERT_RULES_FILE = Path(__file__).parents[2] / "deploy" / "alerts.yml"
 
 
 async def read_event(response):
@@ -39,3 +42,10 @@ async def run_command(*arguments, input_text="", expected_code=0):
         output, errors = await process.communicate(input_text.encode())
     assert process.returncode == expected_code and b"Traceback" not in errors, errors.decode()
     return (errors if expected_code else output).decode()
+
+
+def fail_worker(status, index):
+    worker = status.workers[index]
+    worker.state, worker.detail = "down", "connection refused"
+    status.state, status.reason = "degraded", f"{worker.name} is down"
+    status.degraded_roles = ("worker",)

@@ -7,7 +7,7 @@ from playwright.async_api import expect
 from splitserve.gateway.monitoring.dashboard_routes import STATIC_FILES
 from tests.browser import open_page, requires_browser, submit_text
 from tests.gateway.harness import read_error
-from tests.gateway.test_monitoring import fail_worker
+from tests.gateway.helpers import fail_worker
 from tests.helpers import wait_until
 
 DISTANCE_FROM_END = "list => list.scrollHeight - list.scrollTop - list.clientHeight"

@@ -4,7 +4,6 @@ import asyncio
 import logging
 import re
 import signal
-from pathlib import Path
 
 import pytest
 
@@ -12,17 +11,8 @@ from splitserve.gateway.monitoring.recovery import LagHistory, Restoration, desc
 from splitserve.protocol.nodes import VERSION, NodeReport, NodeStatus
 from splitserve.timeouts import Timeouts
 from tests.gateway.harness import fetch_metrics
-from tests.gateway.helpers import run_command, start_command
+from tests.gateway.helpers import ALERT_RULES_FILE, fail_worker, run_command, start_command
 from tests.helpers import TIMEOUT_S, wait_until
-
-ALERT_RULES_FILE = Path(__file__).parents[2] / "deploy" / "alerts.yml"
-
-
-def fail_worker(status, index):
-    worker = status.workers[index]
-    worker.state, worker.detail = "down", "connection refused"
-    status.state, status.reason = "degraded", f"{worker.name} is down"
-    status.degraded_roles = ("worker",)
 
 
 async def wait_for_activity(harness, predicate):

@@ -2,7 +2,7 @@
 
 import re
 
-from tests.gateway.test_monitoring import ALERT_RULES_FILE
+from tests.gateway.helpers import ALERT_RULES_FILE
 
 
 def test_cluster_reports_every_metric_of_the_alert_rules(cluster):

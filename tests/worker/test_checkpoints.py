@@ -7,14 +7,15 @@ import threading
 import pytest
 from msgspec.structs import replace
 
-from splitserve.protocol.worker import BlockCopy, CopyBlocks, DropBlocks, SetKvPool, StepResult
+from splitserve.protocol.worker import BlockCopy, CopyBlocks, DropBlocks, SetKvPool
 from splitserve.rpc.connection import RemoteError
 from splitserve.worker.block_store import file as checkpoint_file
 from splitserve.worker.block_store import store as block_store
 from splitserve.worker.block_store import write_back
 from splitserve.worker.block_store.file import BlockFile
 from tests.helpers import TIMEOUT_S, wait_until
-from tests.worker.core_harness import create_chain, create_step, decode_states, list_keys
+from tests.worker.core_harness import create_chain, decode_states, list_keys
+from tests.worker.helpers import CHAIN, TOKENS, prepare_worker, run_step
 from tests.worker.socket_harness import MODEL_LAYOUT as LAYOUT
 from tests.worker.stored_blocks import (
     count_stored_pages,
@@ -24,8 +25,6 @@ from tests.worker.stored_blocks import (
     write_checkpoint,
 )
 
-CHAIN = create_chain([1, 2, 5, 7])
-TOKENS = list(range(100, 156))
 FULL_STATES = {header.block: (header.generation, 16) for header in CHAIN[:3]}
 
 
@@ -51,19 +50,6 @@ def hang_disk(monkeypatch):
 
     yield hang_disk
     released.set()
-
-
-async def prepare_worker(client):
-    await client.load_layers()
-    await client.configure_worker([client])
-    return client
-
-
-async def run_step(client, chain=CHAIN, tokens=TOKENS, start=0):
-    client.send_message(create_step(chain, tokens, start, route=(client.worker_id,), block_size=16))
-    result = await client.get_event()
-    assert isinstance(result, StepResult)
-    return result
 
 
 def read_full_blocks(client):

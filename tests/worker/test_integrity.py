@@ -20,9 +20,9 @@ from tests.worker.core_harness import (
     decode_states,
     list_keys,
 )
+from tests.worker.helpers import prepare_worker, run_step
 from tests.worker.socket_harness import MODEL
 from tests.worker.stored_blocks import flip_kv_bit, flip_weight_bit
-from tests.worker.test_checkpoints import prepare_worker, run_step
 
 SHARD = MODEL.build_shard(range(6), 8, 16)
 CHAIN = create_chain([3, 1, 4])
