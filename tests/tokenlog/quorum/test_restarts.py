@@ -9,7 +9,7 @@ from splitserve.errors import UserError
 from splitserve.tokenlog.quorum import history
 from splitserve.tokenlog.quorum.config import StartMode
 from splitserve.tokenlog.quorum.directory import has_data, import_log
-from splitserve.tokenlog.store import Put
+from splitserve.tokenlog.store import LeadershipLostError, Put
 from tests.helpers import flip_bit
 from tests.tokenlog.quorum.harness import (
     QuorumCluster,
@@ -188,3 +188,20 @@ async def test_single_damaged_node_stops_until_its_records_are_salvaged(tmp_path
         await cluster.stop_nodes()
         cluster.start_nodes(mode=StartMode.FORCE_NEW_CLUSTER)
         assert await read_as_new_leader(store) == {b"a": b"1"}
+
+
+@pytest.mark.parametrize("is_idle", [False, True], ids=["committing", "idle"])
+async def test_leader_resigns_after_a_rollback_of_every_directory(cluster, store, is_idle):
+    writer = await write_content(store)
+    await cluster.stop_nodes()
+    images = {path: path.read_bytes() for path in map(cluster.get_database_path, cluster.names)}
+    cluster.start_nodes()
+    for _ in range(2 if is_idle else 1):
+        await writer.commit_transaction([Put(b"lost", b"")])
+    await cluster.stop_nodes()
+    for path, image in images.items():
+        path.write_bytes(image)
+    cluster.start_nodes()
+    with pytest.raises(LeadershipLostError):
+        await (writer.confirm_term() if is_idle else writer.commit_transaction([Put(b"new", b"")]))
+    assert await read_as_new_leader(store) == CONTENT

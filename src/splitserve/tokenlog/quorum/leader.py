@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import time
 from collections.abc import Sequence
 
 from splitserve.tokenlog.quorum.links import ChangeNotifier, NodeLinks
@@ -13,6 +14,7 @@ from splitserve.tokenlog.store import LeadershipLostError, Operation, Put
 HEARTBEATS_PER_TIMEOUT = 4
 MIN_RESEND_INTERVAL_S = 0.1
 MAX_RESEND_INTERVAL_S = 0.4
+ROLLBACK_TIMEOUT_S = 3.0  # Longer than a responding node's status can be outdated.
 MAX_TRANSACTION_BYTES = 16 * 2**20
 
 
@@ -26,6 +28,7 @@ class QuorumWriter:
         self._core = Writer(term, links.member_count, links.send_message)
         self._progress = ChangeNotifier()
         self._has_ended = asyncio.Event()
+        self._checked_revision, self._consistent_at = 0, time.monotonic()
         self._send_heartbeat()
         links.term_listener = self._handle_response
         for status in links.get_voters():
@@ -63,7 +66,8 @@ class QuorumWriter:
 
         def is_confirmed() -> bool:
             statuses = query.select_responses(NodeStatus)
-            return sum(status.replica.is_voter for status in statuses) >= self._links.quorum_size
+            voters = [status for status in statuses if status.replica.is_voter]
+            return len(voters) >= self._links.quorum_size and any(map(self._has_history, voters))
 
         with self._links.open_query() as query:
             while not (is_confirmed() or self._core.is_deposed):
@@ -109,3 +113,23 @@ class QuorumWriter:
         self._timer: asyncio.TimerHandle = asyncio.get_running_loop().call_later(
             interval_s, self._send_heartbeat
         )
+        self._resign_after_rollback()
+
+    def _resign_after_rollback(self) -> None:
+        """No node votes for a successor of entries that a restored backup has removed from all."""
+        links, voters = self._links, self._links.get_voters()
+        has_quorum = links.has_responsive_quorum() and len(voters) >= links.quorum_size
+        has_progress = self.revision != self._checked_revision
+        if has_progress or not has_quorum or any(map(self._has_history, voters)):
+            self._checked_revision, self._consistent_at = self.revision, time.monotonic()
+        elif time.monotonic() - self._consistent_at > ROLLBACK_TIMEOUT_S:
+            self.resign_leadership()
+
+    def _has_history(self, status: NodeStatus) -> bool:
+        """Return whether a voter may hold the last committed entry, as one in any quorum does."""
+        replica = status.replica
+        if not self.revision:
+            return True
+        # A node may apply that entry only with the next proposal, and only if it can write.
+        max_lag = 1 if self._core.is_idle or replica.state == "disk_error" else 0
+        return replica.promised >= self._core.term and replica.revision >= self.revision - max_lag
