@@ -10,4 +10,4 @@ class StoreKind(enum.StrEnum):
     ETCD = "etcd"
 
 
-DEFAULT_STORE_KIND = StoreKind.ETCD
+DEFAULT_STORE_KIND = StoreKind.JOURNAL
