@@ -27,7 +27,7 @@ move protocol to recover. A wrong decision costs a rejected step, since workers 
 
 | Rule | Without it |
 |---|---|
-| Start loading after 0.1 s of silence, but evict only idle backups for the first 0.4 s, and a served layer only once another worker has it | Waiting for the 0.3 s threshold adds 0.2 s to every freeze. Evicting at once makes a 0.2 s pause cost a reload of seconds |
+| Start loading after 0.1 s of silence, but evict only idle backups for the next 0.2 s, and a served layer only once another worker has it | Waiting for the 0.3 s threshold adds 0.2 s to every freeze. Evicting at once makes a 0.2 s pause cost a reload of seconds. With 0.4 s instead of 0.2, a worker without idle backups started late, and seven workers stalled for 2.4 s |
 | A returning worker gets layers only when all of its replicas are in sync | Its link would carry activations while it still catches up |
 | Lag is measured against replicas in memory, but being in sync also needs 99% of what replicas on disk have | Only memory can be fetched from. A worker that restarts empty would be its own reference, end the failover, and have every context recomputed |
 | Hold a worker down for twice its recent downtime, from the second failure on | Each flap is a stall. In the simulation, pauses of 1.5 s every 4 s stall nobody from the fourth on |

@@ -4,7 +4,7 @@ from collections import deque
 from typing import NamedTuple
 
 from splitserve.protocol.scheduler import UpdateReplica
-from splitserve.protocol.worker import ControlMessage, Report
+from splitserve.protocol.worker import ControlMessage, Report, Residency
 from splitserve.rpc.frame import Envelope
 from splitserve.scheduler.interface import ConnectWorker, Effect, ReleaseWorker, SendToWorker
 
@@ -132,6 +132,8 @@ class WorkerTable:
             report.disk_problem,
             report.disk.read_rate,
         )
+        if Residency.STAGING in report.residency:  # Weights are written only once.
+            self._write_meters[worker_id] = RateMeter()
         self._write_meters[worker_id].record_total(report.disk.written_bytes, now)
 
     def get_max_write_rate(self) -> float:

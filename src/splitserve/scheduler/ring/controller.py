@@ -10,6 +10,7 @@ from splitserve.clock import Clock, IntervalTimer
 from splitserve.placement.layout import Placement, format_ranges
 from splitserve.placement.ring import (
     MAX_STALL_S,
+    REROUTE_STALL_S,
     estimate_stall_s,
     list_loaded_shards,
     normalize_rates,
@@ -66,6 +67,7 @@ class RingController:
         self._versions: dict[int, int] = {}
         self._inventory_at = 0.0
         self._routed_at = 0.0
+        self._expected_stall_s = 0.0  # As of the last change of the route.
 
     def record_replica_change(self) -> None:
         """Have the next `update_route` read the replicas' roles, residency and lag again."""
@@ -90,6 +92,8 @@ class RingController:
     def estimate_stall_s(self, worker_id: int) -> float:
         """Return the longest stall that a worker's disk would cause now, or 0 if unknown."""
         view, statistics = self._views.get(worker_id), self._workers.statistics.get(worker_id)
+        if view and not view.assignment.promoted:
+            return REROUTE_STALL_S
         if not (view and statistics and statistics.read_rate):
             return 0.0
         used_count = int(np.count_nonzero(self._inventory.generations))
@@ -138,6 +142,7 @@ class RingController:
         previous_route = self.mover.route
         self.mover.update_route(self._views)
         if self.mover.route != previous_route:
+            self._expected_stall_s = max(map(self.estimate_stall_s, self._views), default=0.0)
             logger.info("the route is %s", self._describe_route())
         if not self._is_waiting_for_stragglers():
             for worker_id, order in self.mover.plan_loads(list_active_routes()).items():
@@ -220,7 +225,8 @@ class RingController:
             return "no working links connect the shards" if is_cut else None
         if self.mover.is_promoting:  # Sessions wait for it, and none is refused.
             elapsed_s = self._clock.now - self._routed_at
-            return "backups take too long to load" if elapsed_s > MAX_STALL_S else None
+            max_promotion_s = max(MAX_STALL_S, 2 * self._expected_stall_s)
+            return "backups take too long to load" if elapsed_s > max_promotion_s else None
         hosted = (view.hosted for view in self._views.values())
         if lost := set(range(len(self._placement.layer_ranges))).difference(*hosted):
             return f"layers {format_ranges(self._placement.list_layers(lost))} have no live copy"

@@ -19,7 +19,7 @@ NO_WORKER = -1
 # Each change of the route repeats the steps in flight, so moves that end close together share one.
 MIN_REROUTE_INTERVAL_S = 0.25
 # For this long, a failover evicts only idle backups, so a false suspicion leaves the route intact.
-ROUTE_RETENTION_S = 0.4
+ROUTE_RETENTION_S = 0.2
 # After this long, a worker without room also evicts shards that no other has loaded yet.
 LAST_COPY_RETENTION_S = 0.5
 
