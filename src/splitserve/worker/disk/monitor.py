@@ -28,6 +28,7 @@ class DiskMonitor:
     def __init__(self, throttle: DiskThrottle | None = None) -> None:
         # Emulated workers share one real disk, which must not be their limit.
         self.uses_page_cache = throttle is not None
+        self.read_bytes = 0
         self._throttle = throttle
         self._lock = threading.Lock()
         self._start_times: list[float] = []  # Of the running transfers, oldest first.
@@ -111,6 +112,7 @@ class DiskMonitor:
         self._measured_at += elapsed_s
         self._measured_s += elapsed_s
         self._measured_bytes += byte_count
+        self.read_bytes += byte_count
         is_large = self._measured_bytes >= (SAMPLE_BYTES if self._read_rates else 1)
         if (is_large and not self._running_read_count) or self._measured_s >= SAMPLE_DURATION_S:
             self._read_rates.append(self._measured_bytes / self._measured_s)

@@ -7,6 +7,7 @@ and cancels the others. So an urgent load preempts all other work, and no useful
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Callable, Coroutine, Hashable, Iterator
 from functools import partial
 from itertools import islice
@@ -60,6 +61,7 @@ class LayerLoader:
         self._device_layers: set[int] = set()  # Those that the device's pool has.
         self._tasks: dict[Hashable, asyncio.Task[None]] = {}
         self._errors: dict[Hashable, str] = {}  # Of the jobs whose last attempt failed.
+        self._load_start: tuple[float, int] | None = None  # Its time, and the bytes read before.
         self._update_request = asyncio.Event()
         self._served_loaded = asyncio.Event()
         block_store.attach_pool(self._pager, self._update_request.set)
@@ -148,6 +150,7 @@ class LayerLoader:
         self._block_store.writes_idle_pages = (
             not urgent or layers.residency[urgent[0]] == Residency.STAGING
         )
+        self._log_urgent_load(is_running=bool(urgent))
         if not urgent and served <= layers.definitions.keys():
             self._served_loaded.set()
         if evictions := dict(self._list_evictions()):
@@ -155,6 +158,18 @@ class LayerLoader:
         if pending:
             return dict(self._list_loads(urgent or pending))
         return dict(self._list_background_jobs())
+
+    def _log_urgent_load(self, *, is_running: bool) -> None:
+        now, read_bytes = time.monotonic(), self._blob_store.disk.monitor.read_bytes
+        if is_running:
+            self._load_start = self._load_start or (now, read_bytes)
+        elif self._load_start:
+            (start_time, start_bytes), self._load_start = self._load_start, None
+            logger.info(
+                "the served layers are in memory after %.2f s and %.0f MB of disk reads",
+                now - start_time,
+                (read_bytes - start_bytes) / 1e6,
+            )
 
     def _replace_tasks(self, jobs: dict[Hashable, _Job]) -> None:
         for key in self._tasks.keys() - jobs.keys():
