@@ -17,9 +17,9 @@ from splitserve.placement.topology import Topology
 from splitserve.protocol.scheduler import (
     GroupStatus,
     Health,
-    RemoveReplica,
-    ReplicaStatus,
-    UpdateReplica,
+    MemberStatus,
+    RemoveMember,
+    UpdateMember,
 )
 from splitserve.protocol.session import ChangeWorker
 from splitserve.settings import Settings
@@ -42,14 +42,14 @@ def create_record(shard_count=2, replica_count=2, spare_count=0):
 
 
 def create_healthy_status():
-    return ReplicaStatus("healthy", health=Health.HEALTHY, is_serving=True, is_in_sync=True)
+    return MemberStatus("healthy", health=Health.HEALTHY, is_serving=True, is_in_sync=True)
 
 
 @dataclass
 class Process:
     memory_limit: int = MEMORY_LIMIT
     can_load: bool = True
-    status: ReplicaStatus = field(default_factory=create_healthy_status)  # Once it has weights.
+    status: MemberStatus = field(default_factory=create_healthy_status)  # Once it has weights.
     incarnation: int = field(default_factory=lambda: next(_incarnations))
 
 
@@ -134,7 +134,7 @@ class Cluster:
                 self._change_counts[index] = 0
             case effects.RemoveGroup(index):
                 del self._change_counts[index]
-            case effects.SendToScheduler(index, UpdateReplica() | RemoveReplica() as change):
+            case effects.SendToScheduler(index, UpdateMember() | RemoveMember() as change):
                 self._change_counts[index] += 1
                 self._roles[change.worker_id] = change
             case effects.CommitEpoch():
@@ -157,13 +157,13 @@ class Cluster:
         statuses = {i: self._describe_replica(i) for i in self._roles}
         for index, change_count in list(self._change_counts.items()):
             self.send_event(
-                events.GroupReported(index, GroupStatus(change_count, replicas=statuses))
+                events.GroupReported(index, GroupStatus(change_count, members=statuses))
             )
 
     def _describe_replica(self, worker_id):
         role = self._roles[worker_id]
-        if isinstance(role, RemoveReplica):
-            return ReplicaStatus(has_exclusive_kv=worker_id in self.exclusive_kv_ids)
+        if isinstance(role, RemoveMember):
+            return MemberStatus(has_exclusive_kv=worker_id in self.exclusive_kv_ids)
         if not role.has_weights:
-            return ReplicaStatus(health=Health.HEALTHY)
+            return MemberStatus(health=Health.HEALTHY)
         return self._connections[worker_id].status

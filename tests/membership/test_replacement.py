@@ -3,11 +3,11 @@
 import pytest
 
 from splitserve.membership import effects, events
-from splitserve.protocol.scheduler import Health, RemoveReplica, ReplicaStatus, UpdateReplica
+from splitserve.protocol.scheduler import Health, MemberStatus, RemoveMember, UpdateMember
 from tests.membership.harness import EVICTION_TIMEOUT_S, MEMORY_LIMIT, SHARD_SIZE, Cluster, Process
 
-SUSPECT = ReplicaStatus("suspect", health=Health.SUSPECT, is_serving=True)
-RESTORING = ReplicaStatus("restoring", health=Health.HEALTHY, is_serving=True)
+SUSPECT = MemberStatus("suspect", health=Health.SUSPECT, is_serving=True)
+RESTORING = MemberStatus("restoring", health=Health.HEALTHY, is_serving=True)
 
 
 def test_spare_replaces_a_silent_worker_after_the_eviction_timeout():
@@ -25,7 +25,7 @@ def test_fence_is_immediate_and_its_epoch_waits_for_the_scheduler():
     epoch, cluster.are_schedulers_reporting = cluster.stored_epoch, False
     cluster.start_worker(0)
     cluster.run_for(1)
-    assert RemoveReplica(0, is_fenced=True) in cluster.list_commands(RemoveReplica)
+    assert RemoveMember(0, is_fenced=True) in cluster.list_commands(RemoveMember)
     assert cluster.stored_epoch == epoch
     cluster.are_schedulers_reporting = True
     cluster.run_for(1)
@@ -145,7 +145,7 @@ def test_worker_with_less_memory_rejoins_under_load_with_a_smaller_pool(share):
     restart_with_memory(cluster, share)
     for _ in range(2):
         assert cluster.get_member_ids() == {0, 1, 2, 3}
-        counts = {role.worker_id: role.block_count for role in cluster.list_commands(UpdateReplica)}
+        counts = {role.worker_id: role.block_count for role in cluster.list_commands(UpdateMember)}
         assert SHARD_SIZE.get_total_bytes(counts.pop(0)) == share * MEMORY_LIMIT
         assert set(counts.values()) == {cluster.get_stored_record().placement.block_count}
         cluster.start_term()

@@ -1,6 +1,6 @@
 from splitserve.membership import events
 from splitserve.membership.status import describe_workers
-from splitserve.protocol.scheduler import UpdateReplica
+from splitserve.protocol.scheduler import UpdateMember
 from tests.membership.harness import Cluster
 
 
@@ -17,7 +17,7 @@ def test_worker_is_down_after_an_election_only_once_a_connection_has_failed():
 
 def test_stopping_worker_is_avoided_but_keeps_its_slot_through_a_reboot():
     def is_draining():
-        updates = cluster.list_commands(UpdateReplica)
+        updates = cluster.list_commands(UpdateMember)
         return [update.is_draining for update in updates if update.worker_id == 0][-1]
 
     cluster = Cluster(spare_count=1)

@@ -3,7 +3,7 @@
 import pytest
 
 from splitserve.membership import events
-from splitserve.protocol.scheduler import UpdateReplica, WorkerDefect
+from splitserve.protocol.scheduler import UpdateMember, WorkerDefect
 from tests.membership.harness import EVICTION_TIMEOUT_S, Cluster, Process
 
 OLD_ADDRESS, NEW_ADDRESS = "127.0.0.1:1", "127.0.0.1:100"
@@ -12,11 +12,11 @@ OLD_ADDRESS, NEW_ADDRESS = "127.0.0.1:1", "127.0.0.1:100"
 def test_election_changes_no_member_and_publishes_no_partial_configuration():
     cluster = Cluster(spare_count=1)
     state = cluster.stored_state
-    members = cluster.list_commands(UpdateReplica)[-1].configuration.members
+    members = cluster.list_commands(UpdateMember)[-1].configuration.members
     cluster.stop_worker(3)
     cluster.start_term()
     cluster.run_for(5)
-    updates = cluster.list_commands(UpdateReplica)
+    updates = cluster.list_commands(UpdateMember)
     assert len(members) == 4
     assert all(update.configuration.members == members for update in updates)
     assert len({(update.worker_id, update.configuration.version) for update in updates}) == 3

@@ -98,7 +98,7 @@ class SchedulerHarness:
     def add_replica(self, replica_id, slot):
         worker_id = replica_id.worker_id
         self._shards[worker_id] += (replica_id.shard,)
-        update = commands.UpdateReplica(
+        update = commands.UpdateMember(
             worker_id,
             f"worker-{worker_id}",
             "unused:1",

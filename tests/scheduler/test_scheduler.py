@@ -6,7 +6,7 @@ import pytest
 
 from splitserve.placement.replication import Replication
 from splitserve.placement.topology import ReplicaId, Slot
-from splitserve.protocol.scheduler import RemoveReplica, RenewLease, StopSequence
+from splitserve.protocol.scheduler import RemoveMember, RenewLease, StopSequence
 from splitserve.protocol.validation import InvalidMessageError
 from splitserve.protocol.worker import ChainedStep, RejectionCode, Scrub, StepRejected
 from splitserve.scheduler.interface import WorkerDisconnected
@@ -146,21 +146,21 @@ def test_verify_recomputes_a_mismatch_and_fences_the_wrong_worker():
         harness.advance_time()
         assert harness.tokens[assignment_id] == expected
     assert len(harness.take_messages(Scrub)) == 4
-    assert list(harness.status.replicas) == [0, 1, 2]
+    assert list(harness.status.members) == [0, 1, 2]
 
 
 def test_route_visits_a_worker_twice_and_loses_both_replicas_with_it():
     harness = SchedulerHarness([(0, 1, 0), (2, 3, 4)])
     harness.start_sequence()
     assert [step.route for step in harness.take_steps()] == [(0, 1, 0)]
-    harness.send_command(RemoveReplica(0, is_fenced=True))
+    harness.send_command(RemoveMember(0, is_fenced=True))
     harness.advance_time()
     assert [step.route for step in harness.take_steps()] == [(2, 1, 4)]
 
 
 def test_connected_worker_takes_a_second_replica():
     harness = SchedulerHarness([(0, 1)])
-    harness.send_command(RemoveReplica(1, is_fenced=True))
+    harness.send_command(RemoveMember(1, is_fenced=True))
     assert harness.core.outage
     harness.add_replica(ReplicaId(0, 1), Slot(0, 1, 0))
     harness.start_sequence()
@@ -172,6 +172,6 @@ def test_kv_of_a_fenced_worker_is_no_cache_hit(is_fenced, expected_count):
     harness = SchedulerHarness([(0,), (1,)])
     harness.start_sequence([1, 2, 3], max_tokens=1)
     harness.finish_step(*harness.take_steps(), 7)
-    harness.send_command(RemoveReplica(0, is_fenced))
+    harness.send_command(RemoveMember(0, is_fenced))
     assignment_id = harness.start_sequence([1, 2, 3, 4])
     assert harness.cached_counts[assignment_id] == expected_count

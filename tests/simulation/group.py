@@ -5,7 +5,7 @@ import random
 from dataclasses import dataclass
 
 from splitserve.clock import TICK_INTERVAL_S
-from splitserve.protocol.scheduler import GroupOutput, RemoveReplica, UpdateReplica, WorkerDefect
+from splitserve.protocol.scheduler import GroupOutput, RemoveMember, UpdateMember, WorkerDefect
 from splitserve.protocol.worker import Step, StepResult
 from splitserve.rpc.frame import Envelope
 from splitserve.scheduler import interface as events
@@ -68,9 +68,9 @@ class SimulatedGroup(Process):
 
     def receive_commands(self, batch):
         for command in batch.commands:
-            if isinstance(command, UpdateReplica):
+            if isinstance(command, UpdateMember):
                 self._join_epochs[command.worker_id] = command.join_epoch
-            elif isinstance(command, RemoveReplica) and command.is_fenced:
+            elif isinstance(command, RemoveMember) and command.is_fenced:
                 self._join_epochs.pop(command.worker_id, None)
         self.dispatch_event(batch)
 

@@ -5,7 +5,7 @@ from array import array
 import msgspec
 
 from splitserve.placement.replication import Replication
-from splitserve.protocol.scheduler import CommandBatch, GroupOutput, RemoveReplica
+from splitserve.protocol.scheduler import CommandBatch, GroupOutput, RemoveMember
 from splitserve.protocol.session import (
     ChangeGroup,
     DeleteSession,
@@ -62,7 +62,7 @@ def test_accepted_tokens_leave_a_group_before_it_confirms_a_fence():
     while not group.core.assignments.output.token_ids:
         world.engine.run_for(0.0001)
     group.send_to_coordinator = messages.append
-    group.dispatch_event(CommandBatch([RemoveReplica(0, is_fenced=True)]))
+    group.dispatch_event(CommandBatch([RemoveMember(0, is_fenced=True)]))
     assert any(isinstance(message, GroupOutput) and message.token_ids for message in messages)
 
 

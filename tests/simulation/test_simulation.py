@@ -46,7 +46,7 @@ def run_verification_with_damaged_kv(seed):
     core = world.leader.core
     world.wait_until(lambda: any(core.sessions.admission.running), "no sequence runs")
     group = next(iter(core.sessions.admission.running.values())).group
-    worker_id = world.rng.choice(list(core.schedulers[group.index].status.replicas))
+    worker_id = world.rng.choice(list(core.schedulers[group.index].status.members))
     world.workers[worker_id].device.damage_kv()
     world.engine.run_for(3)
     assert core.get_status().counters["disputed_tokens"] > 0

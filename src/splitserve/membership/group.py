@@ -7,10 +7,10 @@ from splitserve.placement.topology import Slot
 from splitserve.protocol.ids import generate_ids
 from splitserve.protocol.scheduler import (
     GroupStatus,
-    RemoveReplica,
-    ReplicaChange,
-    ReplicaStatus,
-    UpdateReplica,
+    MemberChange,
+    MemberStatus,
+    RemoveMember,
+    UpdateMember,
 )
 from splitserve.protocol.worker import AttachScheduler, Configure, KvTarget, Member
 
@@ -60,11 +60,11 @@ class Group:
     def record_status(self, status: GroupStatus) -> None:
         self._status = status
 
-    def get_status(self, member: GroupMember) -> ReplicaStatus:
+    def get_status(self, member: GroupMember) -> MemberStatus:
         worker_id = member.worker.worker_id
         if self.applied_change_count < self._removal_counts.get(worker_id, 0):
-            return ReplicaStatus()
-        return self._status.replicas.get(worker_id) or ReplicaStatus()
+            return MemberStatus()
+        return self._status.members.get(worker_id) or MemberStatus()
 
     # Redundancy
 
@@ -146,14 +146,14 @@ class Group:
 
     def disconnect_member(self, member: GroupMember, *, is_refused: bool) -> None:
         if member.pool:
-            self._send_change(RemoveReplica(member.worker.worker_id, is_fenced=False))
+            self._send_change(RemoveMember(member.worker.worker_id, is_fenced=False))
         member.handle_disconnection(is_refused=is_refused)
 
     def remove_member(self, member: GroupMember) -> None:
         del self.members[member.worker.worker_id]
         for other in self.list_slot_members(member.slot):
             other.set_substitute(False)
-        self._send_change(RemoveReplica(member.worker.worker_id, is_fenced=True))
+        self._send_change(RemoveMember(member.worker.worker_id, is_fenced=True))
 
     def configure_members(self, epoch: int, placement: Placement) -> None:
         """Tell each member that has its KV pool about the members admitted by `epoch`."""
@@ -198,7 +198,7 @@ class Group:
         if member.pool is None or member.configuration is None:
             return
         worker, record = member.worker, member.worker.record
-        update = UpdateReplica(
+        update = UpdateMember(
             worker.worker_id,
             record.name,
             record.address,
@@ -216,9 +216,9 @@ class Group:
         )
         self._send_change(update)
 
-    def _send_change(self, change: ReplicaChange) -> None:
+    def _send_change(self, change: MemberChange) -> None:
         self.sent_change_count += 1
-        if isinstance(change, RemoveReplica):
+        if isinstance(change, RemoveMember):
             self._removal_counts[change.worker_id] = self.sent_change_count
         if self._is_restarting:
             self._missed_change_count += 1

@@ -9,7 +9,7 @@ from splitserve.membership.events import KvPoolReady
 from splitserve.membership.worker import Worker
 from splitserve.placement.layout import Assignment
 from splitserve.placement.topology import Slot
-from splitserve.protocol.scheduler import Health, ReplicaStatus
+from splitserve.protocol.scheduler import Health, MemberStatus
 from splitserve.protocol.worker import Configure
 
 
@@ -102,7 +102,7 @@ class GroupMember:
         self.configuration = configuration
         return True
 
-    def observe_status(self, status: ReplicaStatus, committed_epoch: int) -> None:
+    def observe_status(self, status: MemberStatus, committed_epoch: int) -> None:
         """Update `alive_at` and `stalled_s` from the scheduler's latest report."""
         now = self._clock.now
         elapsed_s, self._observed_at = now - self._observed_at, now

@@ -22,7 +22,7 @@ from splitserve.membership.provisioning.blob_sources import list_blob_sources
 from splitserve.membership.rings import RingPlanner
 from splitserve.membership.worker import Worker, WorkerState
 from splitserve.placement.topology import Slot
-from splitserve.protocol.scheduler import GroupStatus, Health, ReplicaStatus, WorkerDefect
+from splitserve.protocol.scheduler import GroupStatus, Health, MemberStatus, WorkerDefect
 from splitserve.protocol.session import ChangeGroup, ChangeWorker
 from splitserve.rpc.address import format_address, parse_address
 from splitserve.rpc.tls import require_credentials
@@ -99,7 +99,7 @@ class Membership:
         slot = worker.record.slot
         return self._groups[slot.group].members.get(worker.worker_id) if slot else None
 
-    def get_member_status(self, member: GroupMember) -> ReplicaStatus:
+    def get_member_status(self, member: GroupMember) -> MemberStatus:
         """Return what the member's scheduler last reported about it."""
         return self._groups[member.slot.group].get_status(member)
 

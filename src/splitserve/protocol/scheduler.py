@@ -50,7 +50,7 @@ class RenewLease(Message):
     duration_s: float
 
 
-class UpdateReplica(Message):
+class UpdateMember(Message):
     """Add a member that has its KV pool, or change its role or its replicas."""
 
     worker_id: int
@@ -67,7 +67,7 @@ class UpdateReplica(Message):
     block_count: int  # Of its KV pool. The group allocates only blocks that every member has.
 
 
-class RemoveReplica(Message):
+class RemoveMember(Message):
     """Stop using a worker, with all of its replicas."""
 
     worker_id: int
@@ -157,7 +157,7 @@ class Health(IntEnum):
     DOWN = 3  # Not routed to.
 
 
-class ReplicaStatus(msgspec.Struct, array_like=True, gc=False):
+class MemberStatus(msgspec.Struct, array_like=True, gc=False):
     """A scheduler's view of one member. The defaults describe one that has not answered yet."""
 
     state: WorkerState = "loading"
@@ -174,10 +174,10 @@ class ReplicaStatus(msgspec.Struct, array_like=True, gc=False):
 class GroupStatus(Message):
     """A group's health and load. Sent every 100 ms, and after each change of the routes."""
 
-    change_count: int = 0  # The `ReplicaChange` messages that it reflects.
+    change_count: int = 0  # The `MemberChange` messages that it reflects.
     outage: str | None = "the group has not started yet"
     degradations: list[str] = []
-    replicas: dict[int, ReplicaStatus] = {}  # By worker id.
+    members: dict[int, MemberStatus] = {}  # By worker id.
     counters: dict[str, int] = {}
     prefill_token_count: int = 0  # Still to be computed.
     step_count: int = 0  # These two are sums over the devices.
@@ -188,10 +188,10 @@ class GroupStatus(Message):
     disk_write_rate: float = 0.0  # Of the busiest worker, in bytes per second.
 
 
-ReplicaChange = UpdateReplica | RemoveReplica
+MemberChange = UpdateMember | RemoveMember
 GroupCommand = (
     RenewLease
-    | ReplicaChange
+    | MemberChange
     | StartSequence
     | StopSequence
     | LabelBlocks

@@ -284,7 +284,7 @@ class SchedulerCore:
             case messages.WorkerDefect(worker_id, incarnation, defect):
                 self._handle_defect(worker_id, incarnation, defect)
             case _:
-                self._apply_replica_change(command)
+                self._apply_member_change(command)
 
     def _start_sequence(self, start: messages.StartSequence) -> None:
         if start.request is None:
@@ -303,11 +303,11 @@ class SchedulerCore:
 
     # Membership and connections
 
-    def _apply_replica_change(self, change: messages.ReplicaChange) -> None:
+    def _apply_member_change(self, change: messages.MemberChange) -> None:
         self._membership_version += 1
         # Accepted tokens must reach the log before the epoch that fences their worker.
         self.assignments.mark_output_urgent()
-        if isinstance(change, messages.RemoveReplica):
+        if isinstance(change, messages.RemoveMember):
             self._remove_worker(change.worker_id, is_fenced=change.is_fenced)
         elif not self.workers.is_defective(change.attachment.incarnation):
             self.workers.update_role(change)

@@ -7,7 +7,7 @@ import numpy as np
 
 from splitserve.placement.layout import Placement
 from splitserve.placement.topology import ReplicaId
-from splitserve.protocol.scheduler import Health, UpdateReplica
+from splitserve.protocol.scheduler import Health, UpdateMember
 from splitserve.protocol.worker import Residency
 from splitserve.scheduler.health.degradation import DegradationMonitor
 from splitserve.scheduler.health.failure_detector import FailureDetector
@@ -40,7 +40,7 @@ class ReplicaState(Enum):
 class Replica:
     """One shard on one worker. It remains while the worker is disconnected, until it is fenced."""
 
-    def __init__(self, role: UpdateReplica, shard: int) -> None:
+    def __init__(self, role: UpdateMember, shard: int) -> None:
         self.replica_id = ReplicaId(role.worker_id, shard)
         self.worker_id = role.worker_id
         self.worker_name = role.name
@@ -68,7 +68,7 @@ class Replica:
     def is_loaded(self) -> bool:
         return self.residency is Residency.MEMORY
 
-    def apply_role(self, role: UpdateReplica) -> None:
+    def apply_role(self, role: UpdateMember) -> None:
         self.is_primary = self.shard in role.assignment.served
         self.is_draining = role.is_draining
 
@@ -112,7 +112,7 @@ class ReplicaTable:
         inventory_count = sum(r.has_inventory and r.is_primary for r in self.list_replicas())
         return inventory_count >= self._topology.shard_count * self._topology.lane_count
 
-    def apply_role(self, role: UpdateReplica) -> None:
+    def apply_role(self, role: UpdateMember) -> None:
         """Give a worker the replicas of `role`. Those that it already has keep their state."""
         hosted = self._by_worker.setdefault(role.worker_id, {})
         has_inventory = self.has_inventory(role.worker_id)
@@ -130,7 +130,7 @@ class ReplicaTable:
             role.worker_id, {shard: self._layer_ranges[shard] for shard in hosted}
         )
 
-    def reset_worker(self, role: UpdateReplica) -> None:
+    def reset_worker(self, role: UpdateMember) -> None:
         """Put all of a worker's replicas in state `UNREPORTED`."""
         self.remove_worker(role.worker_id)
         self.apply_role(role)

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from splitserve.placement.ring import MAX_STALL_S
-from splitserve.protocol.scheduler import GroupStatus, Health, ReplicaStatus
+from splitserve.protocol.scheduler import GroupStatus, Health, MemberStatus
 from splitserve.protocol.session import WorkerState
 from splitserve.scheduler.cursors import CursorTable
 from splitserve.scheduler.health.degradation import Component, DegradationMonitor
@@ -88,8 +88,8 @@ class StatusBuilder:
                 )
         return degradations
 
-    def _describe_member(self, worker_id: int) -> ReplicaStatus:
-        status = ReplicaStatus(health=self.detector.get_health(worker_id))
+    def _describe_member(self, worker_id: int) -> MemberStatus:
+        status = MemberStatus(health=self.detector.get_health(worker_id))
         if reason := self.workers.disconnection_reasons.get(worker_id):
             status.state, status.detail = "down", reason
             status.is_reachable = False

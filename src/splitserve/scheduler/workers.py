@@ -3,7 +3,7 @@
 from collections import deque
 from typing import NamedTuple
 
-from splitserve.protocol.scheduler import UpdateReplica
+from splitserve.protocol.scheduler import UpdateMember
 from splitserve.protocol.worker import ControlMessage, Report, Residency
 from splitserve.rpc.frame import Envelope
 from splitserve.scheduler.interface import ConnectWorker, Effect, ReleaseWorker, SendToWorker
@@ -46,7 +46,7 @@ class WorkerTable:
         self.statistics: dict[int, WorkerStatistics] = {}
         self._effects = effects
         self._write_meters: dict[int, RateMeter] = {}
-        self._members: dict[int, UpdateReplica] = {}  # The latest update of each.
+        self._members: dict[int, UpdateMember] = {}  # The latest update of each.
         self._connected_ids: dict[int, None] = {}
         self._defective_incarnations: set[int] = set()
 
@@ -57,10 +57,10 @@ class WorkerTable:
         member = self._members.get(worker_id)
         return member.attachment.incarnation if member else None
 
-    def get_role(self, worker_id: int) -> UpdateReplica:
+    def get_role(self, worker_id: int) -> UpdateMember:
         return self._members[worker_id]
 
-    def list_roles(self) -> list[UpdateReplica]:
+    def list_roles(self) -> list[UpdateMember]:
         """Return the latest update of each member, in slot order."""
         return sorted(self._members.values(), key=lambda role: (role.slot, role.worker_id))
 
@@ -85,7 +85,7 @@ class WorkerTable:
 
     # Membership
 
-    def update_role(self, role: UpdateReplica) -> None:
+    def update_role(self, role: UpdateMember) -> None:
         """Connect to a new member, or send a connected one its new configuration."""
         worker_id = role.worker_id
         previous = self._members.get(worker_id)

@@ -6,7 +6,7 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from splitserve.clock import Clock
-from splitserve.protocol.scheduler import Health, UpdateReplica
+from splitserve.protocol.scheduler import Health, UpdateMember
 from splitserve.scheduler.health.degradation import DegradationMonitor
 from splitserve.scheduler.health.failure_detector import FailureDetector
 from splitserve.scheduler.ring.mover import Availability
@@ -49,7 +49,7 @@ class AvailabilityTracker:
         self._dampers: dict[int, FlapDamper] = {}  # From a worker's first answer, across restarts.
 
     def classify_workers(
-        self, roles: Sequence[UpdateReplica], reported_ids: Collection[int]
+        self, roles: Sequence[UpdateMember], reported_ids: Collection[int]
     ) -> dict[int, Availability]:
         """Return the availability of each member. `reported_ids` have sent their inventories."""
         now = self._clock.now
@@ -73,7 +73,7 @@ class AvailabilityTracker:
                 levels[worker_id] = Availability.DRAINING
         return levels
 
-    def _classify_worker(self, role: UpdateReplica, reported_ids: Collection[int]) -> Availability:
+    def _classify_worker(self, role: UpdateMember, reported_ids: Collection[int]) -> Availability:
         health = self._detector.get_health(role.worker_id)
         if health == Health.DOWN or role.worker_id not in reported_ids:
             return Availability.DOWN

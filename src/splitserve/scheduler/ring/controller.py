@@ -17,7 +17,7 @@ from splitserve.placement.ring import (
 )
 from splitserve.placement.routes import WorkerRoute, list_stages
 from splitserve.placement.topology import ReplicaId
-from splitserve.protocol.scheduler import Health, UpdateReplica
+from splitserve.protocol.scheduler import Health, UpdateMember
 from splitserve.protocol.worker import AssignLayers, Report
 from splitserve.scheduler.health.degradation import DegradationMonitor
 from splitserve.scheduler.health.failure_detector import URGENT_POLL_INTERVAL_S, FailureDetector
@@ -164,7 +164,7 @@ class RingController:
         is_recent = self._clock.now - self._inventory_at < STRAGGLER_DELAY_S
         return not self._orders and is_recent and not self._replicas.has_all_inventories
 
-    def _build_view(self, role: UpdateReplica, availability: Availability) -> WorkerView:
+    def _build_view(self, role: UpdateMember, availability: Availability) -> WorkerView:
         is_live = availability < Availability.DOWN
         replicas = self._replicas.list_hosted_replicas(role.worker_id) if is_live else []
         hosted = [replica for replica in replicas if replica.has_weights]
