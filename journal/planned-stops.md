@@ -25,3 +25,16 @@ A worker tells the coordinator, which marks its replicas as draining but leaves 
 follows. The first version put a flag in the scheduler's poll replies. It was dropped, because the membership
 already owns `is_draining`, and the router and the ring would each have needed a second source for it. The
 worker needs no reply: it exits after 0.5 s without a step, or after 20 s if nothing can replace it.
+
+The longest gap after a worker's stop, in the simulated `roverlake` with 200 sessions (virtual time):
+
+| How its sessions move | Seeds | Gap, ms |
+|---|--:|--:|
+| One by one, after a token (the existing drain; chosen) | 12 | 101 to 163; two above 150 |
+| All at once, as after a failure | 4 | 114 to 183 |
+| One by one, with one extra step in flight | 8 | 140 to 194 |
+| One every 8 ms instead of 3 | 8 | 112 to 162 |
+| The worker is killed instead | 12 | 86 to 143 |
+
+For pairs, a drain is thus no faster than a connection reset, which was expected to be the slower one. It
+matters in a ring, where the neighbours can load their backups from disk before they must run them.

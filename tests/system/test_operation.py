@@ -37,6 +37,11 @@ def test_failed_nodes_are_named_and_events_outlive_their_gateway(create_cluster)
     cluster.wait_for_state("healthy")
     wait_until(lambda: "gateway-1 is down" in read_events(), "the history is restored")
     assert f"{standby} is down" in read_events() and "log-2 is unreachable" in read_events()
+    for name in names:
+        cluster.inject_fault("slow", name)
+    cluster.wait_for_status(
+        lambda status: all(get_node(status, name)["state"] == "slow" for name in names), "slowness"
+    )
 
 
 def test_sigterm_drains_a_worker_and_a_gateway(cluster):

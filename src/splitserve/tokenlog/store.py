@@ -70,6 +70,7 @@ class MemberHealth(msgspec.Struct, frozen=True):
     state: MemberState
     detail: str = ""  # The cause and the remedy, unless `state` is "healthy".
     is_leader: bool = False  # etcd's leader, or the journal node that reads go to.
+    is_slow: bool = False  # It responds later than the others, which costs no redundancy.
     version: str | None = None
     clock_offset_s: int | None = None  # Its wall clock minus this process's.
 

@@ -150,6 +150,7 @@ class QuorumStore:
         with nodes.open_query() as query:
             nodes.broadcast_message(messages.GetStatus(query.id))
             await query.wait_until(have_all_responded, HEALTH_TIMEOUT_S)
+        nodes.record_delays(query)
         members = [self._assess_member(link, link.name in query.responses) for link in nodes.links]
         first = next((item for item in members if item.state == "healthy"), None)
         return [msgspec.structs.replace(item, is_leader=item is first) for item in members]
@@ -238,6 +239,7 @@ class QuorumStore:
             link.address,
             state,
             detail,
+            is_slow=link.is_slow,
             version=link.status.version,
             clock_offset_s=round(link.status.unix_time - time.time()),
         )

@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import itertools
+import statistics
 import time
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from typing import TypeVar
 
@@ -15,6 +17,8 @@ from splitserve.tokenlog.quorum.state import get_quorum_size
 from splitserve.tokenlog.quorum.transport import send_or_drop
 
 STATUS_INTERVAL_S = 0.5
+DELAY_SAMPLE_COUNT = 7
+MAX_HEALTHY_DELAY_S = 0.015
 
 ResponseT = TypeVar("ResponseT")
 
@@ -42,6 +46,7 @@ class Query(ChangeNotifier):
         super().__init__()
         self.id = query_id
         self.responses: dict[str, QueryResponse] = {}  # By node name.
+        self.response_times: dict[str, float] = {}
 
     def select_responses(self, response_type: type[ResponseT]) -> list[ResponseT]:
         return [item for item in self.responses.values() if isinstance(item, response_type)]
@@ -96,6 +101,13 @@ class NodeLinks(ChangeNotifier):
         finally:
             del self._queries[query.id]
 
+    def record_delays(self, query: Query) -> None:
+        """Record how much later than the first node each one has responded."""
+        times = query.response_times
+        for link in self.links:
+            if link.name in times:
+                link.delays_s.append(times[link.name] - min(times.values()))
+
     def dispatch_response(self, name: str, response: Vote | QueryResponse) -> None:
         if isinstance(response, NodeStatus):
             self.member_count = max(item.member_count for item in self.get_statuses().values())
@@ -104,6 +116,7 @@ class NodeLinks(ChangeNotifier):
             self.term_listener(name, response)
         if not isinstance(response, Vote) and (query := self._queries.get(response.query_id)):
             query.responses[name] = response
+            query.response_times[name] = time.monotonic()
             query.notify_waiters()
 
 
@@ -116,7 +129,12 @@ class NodeLink:
         self.status: NodeStatus | None = None  # None while disconnected.
         self.failure_reason = ""
         self.responded_at = 0.0
+        self.delays_s = deque([0.0] * DELAY_SAMPLE_COUNT, DELAY_SAMPLE_COUNT)
         self._owner = owner
+
+    @property
+    def is_slow(self) -> bool:
+        return statistics.median(self.delays_s) > MAX_HEALTHY_DELAY_S
 
     def record_failure(self, reason: str) -> None:
         self.failure_reason = reason
