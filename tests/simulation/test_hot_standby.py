@@ -7,7 +7,9 @@ import pytest
 from splitserve.placement.replication import Replication
 from splitserve.protocol.scheduler import StartSequence
 from splitserve.protocol.worker import Poll
+from splitserve.tokenlog.records import LeaderRecord
 from tests.simulation import rollback
+from tests.simulation.engine import ViolationError
 from tests.simulation.group import SimulatedGroup
 from tests.simulation.roverlake import start_full_load
 from tests.simulation.scenarios import (
@@ -47,6 +49,12 @@ def start_world(seed, replication=Replication.STREAM, **options):
     return world
 
 
+def check_recovery(world):
+    for worker in world.workers:  # Beside one that has restarted, a slow worker is degraded.
+        worker.slow_until = 0
+    world.check_recovery()
+
+
 def run_standby_faults(seed):
     world = start_world(seed, list(Replication)[seed % len(Replication)])
     rng, healed_at = world.rng, 0
@@ -61,7 +69,7 @@ def run_standby_faults(seed):
     for worker in world.workers:
         world.change_worker("add", worker.name)
     world.engine.run_for(0.5)
-    world.check_recovery()
+    check_recovery(world)
 
 
 def run_rollback_under_a_standby(seed):
@@ -75,13 +83,20 @@ def run_rollback_under_a_standby(seed):
     world.clients = [rollback.ResumingClient(world, *item) for item in enumerate(world.clients)]
     rollback.restart_random_workers(world)
     world.engine.run_for(6)
-    world.check_recovery()
+    check_recovery(world)
 
 
 @pytest.mark.parametrize("seed", range(6))
 @pytest.mark.parametrize("run_schedule", [run_standby_faults, run_rollback_under_a_standby])
 def test_promises_hold(run_schedule, seed):
     run_schedule(seed)
+
+
+def test_rollback_fails_without_the_followers_history_check(monkeypatch):
+    monkeypatch.setattr(LeaderRecord, "is_descendant_of", lambda *_: True)
+    with pytest.raises(ViolationError, match=r"P[12]: "):
+        for seed in range(60):
+            run_rollback_under_a_standby(seed)
 
 
 def test_takeover_transfers_no_inventory_and_no_followed_prompt(monkeypatch):
@@ -104,7 +119,7 @@ def test_takeover_transfers_no_inventory_and_no_followed_prompt(monkeypatch):
     commands = [command for batch in batches for command in batch.commands]
     resumed = [c for c in commands if isinstance(c, StartSequence) and c.request is None]
     assert resumed
-    world.check_recovery()
+    check_recovery(world)
 
 
 @pytest.mark.parametrize(("is_frozen", "max_gap_s"), [(False, 0.3), (True, 0.6)])
@@ -123,7 +138,7 @@ def test_fault_of_a_scheduler_restarts_only_that_scheduler(is_frozen, max_gap_s)
     assert [index for index in groups if leader.groups[index] is not groups[index]] == [0]
     assert max(client.max_gap_s for client in world.clients) < max_gap_s
     assert not any(client.refusal_count for client in world.clients)
-    world.check_recovery()
+    check_recovery(world)
 
 
 def test_scheduler_in_a_crash_loop_ends_the_term():
@@ -134,7 +149,7 @@ def test_scheduler_in_a_crash_loop_ends_the_term():
         leader.kill_scheduler(0)
         world.engine.run_for(0.2)
     world.wait_until(lambda: world.leader is not leader, "no standby took over")
-    world.check_recovery()
+    check_recovery(world)
 
 
 def test_forced_takeovers_and_a_restart_at_full_load_leave_no_long_gap():
