@@ -26,9 +26,9 @@ from splitserve.tokenlog.etcd.client import EtcdClient
 from splitserve.tokenlog.etcd.executable import find_etcd
 from splitserve.tokenlog.health import LogHealth
 from splitserve.tokenlog.log import TokenLog
-from splitserve.tokenlog.reader import read_current_range
 from splitserve.tokenlog.store import KeyRange, LeadershipLostError
 from splitserve.tokenlog.store_kind import DEFAULT_STORE_KIND
+from splitserve.tokenlog.waiting import retry_operation
 
 TIMEOUT_S = 60
 NAMES = ("log-0", "log-1", "log-2")
@@ -193,6 +193,7 @@ class Coordinator:
     def __init__(self, store, election, retention_s, prefetched=None):
         self.store = store
         self.leadership = election.leadership
+        self._writer = election.writer
         self.appended_count = 0
         self.committed_count = 0
         self.expired_tags = []
@@ -225,10 +226,20 @@ class Coordinator:
         (session,) = await self.log.load_tagged_sessions([tag])
         return session.token_ids
 
+    async def read_range(self, key_range):
+        """Include this coordinator's last commit, which `get_revision` may not cover yet."""
+
+        async def read_ranges():
+            revision = max(await self.store.get_revision(), self._writer.revision)
+            return await self.store.read_ranges([key_range], revision)
+
+        (items,) = await retry_operation(read_ranges)
+        return items
+
     async def count_keys(self):
         """Return the number of stored keys of each kind."""
         key_range = KeyRange.from_prefix(self.leadership.keys.root, keys_only=True)
-        items = await read_current_range(self.store, key_range)
+        items = await self.read_range(key_range)
         return Counter(item.key.split(b"/")[3].decode() for item in items)
 
     async def wait_for_key_counts(self, **expected_counts):

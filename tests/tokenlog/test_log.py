@@ -18,7 +18,7 @@ from splitserve.tokenlog.entries import (
     StoredSession,
     TokensAppended,
 )
-from splitserve.tokenlog.reader import SnapshotReader, read_current_range
+from splitserve.tokenlog.reader import SnapshotReader
 from splitserve.tokenlog.store import KeyRange, LeadershipLostError, Put, StoreError
 from tests.tokenlog.harness import (
     Coordinator,
@@ -106,9 +106,9 @@ async def test_resent_history_is_stored_once_per_tenant(store):
     async with run_coordinator(store) as coordinator:
         await coordinator.commit_entries(create_entry(1, 4096, seed=0))
         key_range = KeyRange.from_prefix(coordinator.leadership.keys.root + b"chunk/")
-        before = await read_current_range(store, key_range)
+        before = await coordinator.read_range(key_range)
         await coordinator.commit_entries(create_entry(2, 4200, seed=0))
-        after = await read_current_range(store, key_range)
+        after = await coordinator.read_range(key_range)
         assert sum(item not in before for item in after) == 1
         await coordinator.commit_entries(create_entry(3, 4096, seed=0, tenant="other"))
         assert (await coordinator.count_keys())["chunk"] == 9
@@ -176,7 +176,7 @@ async def test_damaged_record_is_reported_by_key_and_affects_one_session(store, 
         await coordinator.commit_entries(create_entry(1), *create_tokens(1, 0, 3))
         await coordinator.wait_for_key_counts(batch=0)
         key_range = KeyRange.from_prefix(coordinator.leadership.keys.root + kind.encode())
-        item = (await read_current_range(store, key_range))[-1]
+        item = (await coordinator.read_range(key_range))[-1]
         value = item.value[:-2] + bytes([item.value[-2] ^ 1]) + item.value[-1:]
     await commit_operations(store, Put(item.key, value))
     async with run_coordinator(store) as coordinator:

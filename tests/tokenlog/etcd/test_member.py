@@ -102,7 +102,7 @@ async def test_defragmentation_erases_a_deleted_session_from_the_database(tmp_pa
         paths = tmp_path.glob("*/etcd/member/snap/db")
         return sum(b"confidential" in path.read_bytes() for path in paths)
 
-    with LogCluster(tmp_path, "--defragment-interval=2") as cluster:
+    with LogCluster(tmp_path, "--defragment-interval=2", store_kind=StoreKind.ETCD) as cluster:
         async with cluster.create_store() as store, run_coordinator(store) as coordinator:
             await coordinator.commit_entries(create_entry(1, session_id="confidential" * 10_000))
             await wait_until(lambda: count_files_with_session() == 3)
