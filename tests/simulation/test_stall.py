@@ -52,3 +52,14 @@ def test_worker_fault_and_rejoin_stall_no_session_for_200_ms(inject_fault, worke
     world, users = start_full_load(seed=worker_id)
     inject_fault(world, world.workers[worker_id], FAULT_DURATION_S)
     assert users.measure_load(FAULT_DURATION_S + 2).max_gap_s < MAX_STALL_S
+
+
+def test_crash_recomputes_no_kv_that_a_distant_replica_has_yet_to_report():
+    world, _ = start_full_load(seed=1, overhead_s=0.004, session_count=6)
+    crash_worker(world, world.workers[2], FAULT_DURATION_S)
+    (group,) = world.list_groups()
+    change_count = group.detector.get_inventory_version(8)
+    reroute_count = group.counters["reroutes"]
+    while group.counters["reroutes"] == reroute_count:
+        world.engine.run_for(0.0001)
+    assert group.detector.get_inventory_version(8) > change_count

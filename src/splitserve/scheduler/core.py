@@ -41,6 +41,7 @@ logger = logging.getLogger(__name__)
 
 # Long enough for fresh reports, which save recomputing tokens.
 REROUTE_DELAY_S = 0.004
+REPORT_TIMEOUT_S = 0.025  # For the reports of the workers that replace a disconnected one.
 STEP_FAILURE_CODES = (RejectionCode.INVALID_STEP, RejectionCode.DEVICE_ERROR)
 
 
@@ -340,6 +341,8 @@ class SchedulerCore:
 
     def _avoid_worker(self, worker_id: int) -> None:
         """Abandon everything that crosses a worker, and route around it."""
+        alternative_ids = self.replicas.find_alternatives().get(worker_id, ())
+        self.cursors.await_reports(alternative_ids, REPORT_TIMEOUT_S)
         self.detector.remove_worker(worker_id)
         self.detector.poll_workers(min_interval_s=0)
         self._scheduler.abandon_worker(worker_id)
@@ -433,6 +436,7 @@ class SchedulerCore:
         if report.headers is not None:
             self.kv.start_inventory(worker_id, report.headers)
         self.kv.apply_block_states(worker_id, report.block_states)
+        self.cursors.record_report(worker_id)
         has_moved = self.ring is not None and self.ring.record_report(worker_id, report)
         if has_moved or report.headers is not None:
             self._update_routes()

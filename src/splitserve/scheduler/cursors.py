@@ -5,7 +5,7 @@ route. Prefill, decode, failover and the rebuild of a lost shard all follow from
 """
 
 from collections import Counter
-from collections.abc import KeysView, ValuesView
+from collections.abc import Iterable, KeysView, ValuesView
 
 from splitserve.clock import Clock
 from splitserve.placement.replication import ReplicationPolicy
@@ -54,6 +54,7 @@ class CursorTable:
         self._sequence_counts = [0] * len(router.preferred_routes)  # By replica index.
         self._shared_depth: float | None = None  # None if the load has changed since.
         self._reroute_at: float | None = None
+        self._awaited_worker_ids: set[int] = set()  # Their reports end the wait for that time.
         self._next_move_at = 0.0
 
     def list_cursors(self) -> list[Cursor]:
@@ -127,11 +128,25 @@ class CursorTable:
         if self._reroute_at is None:
             self._reroute_at = self._clock.now + delay_s
 
+    def await_reports(self, worker_ids: Iterable[int], timeout_s: float) -> None:
+        """Reroute once these workers have reported their KV, or after `timeout_s`.
+
+        With an older report, a sequence would recompute KV that its new route already has.
+        """
+        self._awaited_worker_ids.update(worker_ids)
+        self.request_reroute(timeout_s if self._awaited_worker_ids else 0)
+
+    def record_report(self, worker_id: int) -> None:
+        if self._awaited_worker_ids == {worker_id}:
+            self._reroute_at = self._clock.now
+        self._awaited_worker_ids.discard(worker_id)
+
     def reroute_if_due(self) -> None:
         """Move sequences off suspect routes. Their steps stay valid, and the first result wins."""
         if self._reroute_at is None or self._clock.now < self._reroute_at:
             return
         self._reroute_at = None
+        self._awaited_worker_ids.clear()
         if not any(self.router.preferred_routes) and not self.router.describe_outage():
             return  # Backups are loading. If the suspect wakes first, its steps just continue.
         avoided = {

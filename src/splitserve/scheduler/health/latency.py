@@ -13,6 +13,7 @@ from splitserve.protocol.worker import FinishedStep, Report
 from splitserve.scheduler.health.failure_detector import Link
 
 MIN_SAMPLE_COUNT = 3
+MIN_LINK_SAMPLE_COUNT = 12  # To accuse a link, whose jitter is far above a device's.
 MAX_TRACES_PER_UPDATE = 4  # For each route. This bounds the CPU time.
 # In every supported model, a row costs at least as much as attending to this many positions.
 ROW_COST_POSITIONS = 1024
@@ -23,6 +24,7 @@ KeyT = TypeVar("KeyT", bound=Hashable)
 class Quartiles(NamedTuple):
     lower: float
     median: float
+    sample_count: int
 
 
 class Excess(NamedTuple):
@@ -56,7 +58,9 @@ class SampleWindows(Generic[KeyT]):
                 del self._samples[key]
             elif len(samples) >= MIN_SAMPLE_COUNT:
                 values = sorted(value for _, value in samples)
-                quartiles[key] = Quartiles(values[len(values) // 4], values[len(values) // 2])
+                quartiles[key] = Quartiles(
+                    values[len(values) // 4], values[len(values) // 2], len(values)
+                )
         return quartiles
 
 
@@ -134,11 +138,10 @@ class LatencyTable:
         """Use the samples since `start`. `peers` has the workers that could replace each worker."""
         self._apply_traces()
         self._stages = {key: item for key, item in self._stages.items() if item.reported_at > start}
-        transits = self._transits.compute_quartiles(start)
         return Measurements(
             self._compare_devices(start, peers),
             self._compare_round_trips(start, peers),
-            {link: Excess.from_samples(own_s, 0) for link, own_s in transits.items()},
+            self._compare_links(start),
         )
 
     def _apply_traces(self) -> None:
@@ -170,6 +173,12 @@ class LatencyTable:
         for link, transit_s in transits.items():
             if others_s := [other_s for other, other_s in transits.items() if other != link]:
                 self._transits.add_sample(link, now, transit_s - statistics.median(others_s))
+
+    def _compare_links(self, start: float) -> dict[Link, Excess]:
+        return {
+            link: Excess(lower_s if count >= MIN_LINK_SAMPLE_COUNT else 0, median_s, 0)
+            for link, (lower_s, median_s, count) in self._transits.compute_quartiles(start).items()
+        }
 
     def _compare_round_trips(
         self, start: float, peers: Mapping[int, Sequence[int]]
