@@ -27,8 +27,8 @@ That this was also the mechanism on the real machines is an inference.
 The device term is needed before the first result, when no latency is known. While it was missing, a model with
 15 s steps was reported as an outage.
 
-**Not solved.** The group refuses, but it could serve slowly if it accepted the results of steps that it has
-declared lost. A group that completes one step every few seconds counts as available.
+The group later learned to accept the results of steps that it has declared lost (gray-workers.md), so it now
+refuses only while no step arrives. A group that completes one step every few seconds counts as available.
 
 ## A step that fails
 

@@ -14,7 +14,7 @@ are reused within a second. Each seed draws its topology and a subset of the fau
 Stale data from a deterministic model is usually correct data, so removing the fencing would go
 unnoticed. The network therefore alters every message from a worker that its receiver knows to be fenced.
 
-The log, the gateway and the device are models. The servers around the cores, the KV checkpoints and
+The log's store, the gateway and the device are models. The servers around the cores, the KV checkpoints and
 etcd are covered only by real-process tests.
 
 ## What it found
@@ -46,3 +46,16 @@ learns by a message.
 
 The production code passed unchanged. But so did 300 random seeds with the fencing of routes removed.
 `test_fencing.py` evicts healthy workers with steps in flight, and detects that mutation within eight seeds.
+
+## The production election and log
+
+The simulation had its own election, and applied log entries directly. Calling only `LogWriter` would have left out
+the replay, the reader and the commit loop, which are coroutines. Each coordinator therefore has a small asyncio loop
+in virtual time, which pauses and dies with it, and runs `win_election` and `TokenLog` on a model of `LogStore`.
+The checks decode the committed transactions themselves. The log takes about 14% of the CPU time.
+
+Most seeds still have one to three shards and evict after 1 s, because they reach more states per CPU second. A third
+of them has the adaptive depth, and twelve further seeds have six shards and every default.
+
+`test_stall.py` holds 200 ms for eleven worker faults at full load. A test that needs a rare state no longer pins
+seeds: it searches for one that fails without the safeguard, and then requires that seed to pass with it.

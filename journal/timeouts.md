@@ -1,0 +1,21 @@
+# Timeouts
+
+## Problem
+
+The serving packages had 145 constants that end in `_S`. Their relations were comments, such as "as long as the
+failure detector waits". Two names each had two values, and three modules discounted their own pauses.
+
+## Choices
+
+| Question | Choice | Rejected, without being built |
+|---|---|---|
+| Which durations move? | Those that depend on another component's | All, which would separate local constants from their only use |
+| Fields or formulas? | A few fields, and properties that derive from them | One field per duration, which needs a check for every relation |
+| How does it reach the cores? | On the `Clock`, which every part already has | A parameter beside the clock in each constructor |
+| Options? | Only `--eviction-timeout`, as before | One per field: nodes could then disagree, and no check spans processes |
+
+All values stayed the same. Gateways and clients use the defaults, because they have no coordinator settings. A test
+passes its own value, and the inequalities apply to it too.
+
+`Clock(max_advance_s=...)` is the one discount of a process's own pause for elapsed time. The journal's
+`LeaderMonitor` has a deadline instead of a periodic reading, and keeps its own rule.
