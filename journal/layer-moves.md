@@ -41,6 +41,10 @@ move protocol to recover. A wrong decision costs a rejected step, since workers 
   timed model showed it: 12.3 tokens/s with one of seven workers down, against 18.8 after the fix.
 - **A worker that restarted in mid-failover stayed the owner of a layer that it had lost,** so nobody loaded it.
   Some 100 random fault schedules missed it, because every fault in them ends. A scripted second fault found it.
+- **Moving layers off slow workers fed itself.** Step times were compared per layer, so on an overloaded machine the
+  fixed cost made a failover's two-layer stage look three times slower. Its worker then got fewer layers, and looked
+  slower still. Eight workers changed their route about 90 times in a minute. A stage now counts as slow only if it also
+  takes longer than its peers' whole stages.
 - **A returning worker made all others appear to lag,** probably because its fresh report counted as missed KV.
   Blocks that are still growing are now exempt. The machine was overloaded, so the cause is not certain.
 

@@ -99,6 +99,7 @@ class TimedWorker(SimulatedWorker):
 
     memory_limit = 2**40
     slowdown = 1
+    stage_overhead_s = 0
 
     def create_device(self):
         return self
@@ -121,6 +122,7 @@ class TimedWorker(SimulatedWorker):
     def submit_run(self, graphs, batch):
         row_count, now = len(batch.positions), self.engine.now
         duration_s = len(graphs) * (0.225 + row_count * (0.004 + 0.002 * 7500 / 8000)) / 1000
+        duration_s += self.stage_overhead_s
         duration_s *= 10 if now < self.slow_until else self.slowdown
         self.busy_until = max(now, self.busy_until) + duration_s
         is_last = int(graphs[-1]) == sum(LAYER_COUNTS) - 1

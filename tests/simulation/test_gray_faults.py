@@ -91,3 +91,15 @@ def test_ring_moves_layers_off_a_degraded_worker_until_it_recovers(fault, worker
     assert f"worker-{worker_id} " in world.get_status().reason
     heal_gray_faults(world)
     world.wait_until(lambda: world.get_mover().route == healthy_route, "layers stay away", 30)
+
+
+def test_fixed_cost_of_a_short_stage_is_no_slow_device():
+    world = TimedRingWorld(Ring(8, PROFILE.session_count, BackupLayout.SCATTER))
+    for worker in world.workers:
+        worker.stage_overhead_s = 0.006
+    world.wait_until_healthy()
+    world.clients = [Users(world, session_count=6)]
+    world.engine.run_for(WARM_UP_S)
+    world.kill_worker(3, downtime_s=100)
+    world.engine.run_for(SETTLING_S)
+    assert world.get_status().reason == "worker-3 is down"

@@ -202,13 +202,20 @@ class LatencyTable:
         excesses: dict[int, Excess] = {}
         for key, own in summaries.items():
             peer_ids = peers.get(key.worker_id, ())
-            peers_s = [
-                summary.bound_duration(own) * self._get_size_ratio(key.shards, other.shards)
+            references = [
+                (summary.bound_duration(own), self._get_size_ratio(key.shards, other.shards))
                 for other, summary in summaries.items()
                 if other.worker_id in peer_ids and self._are_comparable(key, other)
             ]
-            if peers_s:
-                excess = Excess.from_samples(own.duration_s, statistics.median_low(peers_s))
+            if references:
+                scaled_s = statistics.median_low(time_s * ratio for time_s, ratio in references)
+                # A stage's time may be mostly a fixed cost, which fewer shards do not reduce.
+                max_s = statistics.median_low(
+                    time_s * max(ratio, 1) for time_s, ratio in references
+                )
+                excess = Excess(
+                    own.duration_s.lower - max_s, own.duration_s.median - scaled_s, scaled_s
+                )
                 # Each comparison is a lower bound.
                 excesses[key.worker_id] = max(excess, excesses.get(key.worker_id, excess))
         return excesses
