@@ -88,7 +88,9 @@ def test_parser_is_independent_of_how_the_text_is_divided(name):
     for text, expected in [
         (f" {answer}\n", ("", CALLS)),
         (introduced, (introduced, []) if name == "llama3" else (introduction, CALLS)),
+        (answer.replace('{"name"', '{"type": "function", "name"'), ("", CALLS)),
         (unknown, (unknown, [])),
+        (answer.replace("get_date", "forget_date"), ("", CALLS[:1])),
         (answer[:25], (answer[:25], [])),
         (answer[: answer.index("1803")], ("", [("find_case", ARGUMENTS[:-5])])),
     ]:

@@ -33,6 +33,8 @@ ANSWERS = {
     "qwen2.5": f"<tool_call>\n{_FIRST}\n</tool_call>\n<tool_call>\n{_SECOND}\n</tool_call>",
     "smollm2": f"<tool_call>[{_FIRST}, {_SECOND}]</tool_call>",
     "mistral": f'[TOOL_CALLS] [{_FIRST[:-1]}, "id": "a1B2c3D4e"}}, {_SECOND}]',
+    "mistral-args": f"[TOOL_CALLS]find_case[CALL_ID]a1B2c3D4e[ARGS]{ARGUMENTS}"
+    "[TOOL_CALLS]get_date[ARGS]{}",
     "llama3": f"{_FIRST}; {_SECOND}".replace('"arguments"', '"parameters"'),
 }
 _TEMPLATES = {
@@ -46,6 +48,11 @@ _TEMPLATES = {
     "{{ raise_exception('bad id') if call.id|length != 9 }}"
     '{{ (call.function|tojson)[:-1] }}, "id": "{{ call.id }}"}{% endfor %}]</s>'
     "{% else %}[INST]{{ turn.content }}{{ turn.tool_call_id }}[/INST]{% endif %}{% endfor %}",
+    "mistral-args": "{{ tools|tojson if tools }}{% for turn in messages %}{% if turn.tool_calls %}"
+    "{% for call in turn.tool_calls %}{{ raise_exception('bad id') if call.id|length != 9 }}"
+    "[TOOL_CALLS]{{ call.function.name }}[CALL_ID]{{ call.id }}"
+    "[ARGS]{{ call.function.arguments|tojson }}{% endfor %}</s>"
+    "{% else %}[INST]{{ turn.content }}{{ turn.tool_call_id }}[/INST]{% endif %}{% endfor %}",
     "llama3": "{{ tools|tojson if tools }}{% for turn in messages %}"
     "<|start_header_id|>{{ turn.role }}<|end_header_id|>{% if 'tool_calls' in turn %}"
     "{{ raise_exception('one call at a time') if turn.tool_calls|length != 1 }}"
@@ -53,12 +60,14 @@ _TEMPLATES = {
     '{"name": "{{ call.name }}", "parameters": {{ call.arguments|tojson }}}'
     "{% else %}{{ turn.content }}{% endif %}<|eot_id|>{% endfor %}",
 }
-_MISTRAL_TOKENS = [*chat_formats.MISTRAL_TOKENS, "[TOOL_CALLS]"]
+_MISTRAL_TOKENS = [*chat_formats.MISTRAL_TOKENS, "[TOOL_CALLS]", "[CALL_ID]", "[ARGS]"]
+_MISTRAL_FORMAT = chat_formats.FORMATS["mistral-tekken"]._replace(
+    definition=chat_formats.define_byte_level(TEKKEN_PATTERN, *_MISTRAL_TOKENS)
+)
 _CHAT_FORMATS = chat_formats.FORMATS | {
     "smollm2": chat_formats.FORMATS["qwen2.5"],
-    "mistral": chat_formats.FORMATS["mistral-tekken"]._replace(
-        definition=chat_formats.define_byte_level(TEKKEN_PATTERN, *_MISTRAL_TOKENS)
-    ),
+    "mistral": _MISTRAL_FORMAT,
+    "mistral-args": _MISTRAL_FORMAT,
 }
 
 

@@ -71,7 +71,7 @@ class Tokenizer:
                 self._spellings[token_id] = spelling.encode()
         # The parser of tool calls must see a marker that is a special token.
         self._tool_token_bytes = self._token_bytes.copy()
-        markers = {text for tool_format in TOOL_FORMATS.values() for text in tool_format.start[:1]}
+        markers = {text for tool_format in TOOL_FORMATS.values() for text in tool_format.markers}
         for marker in markers & self.special_ids.keys():
             if self.special_ids[marker] < self.vocab_size:
                 self._tool_token_bytes[self.special_ids[marker]] = marker.encode()

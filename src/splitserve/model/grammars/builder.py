@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 from splitserve.model.tools.fields import Function, ToolSelection
-from splitserve.model.tools.formats import ToolFormat
+from splitserve.model.tools.formats import MarkerFormat, ObjectFormat, ToolFormat
 
 Schema = dict[str, Any]
 
@@ -48,18 +48,28 @@ def _list_call_rules(
         )
     )
     more_calls = f"({separator} call)*" if tools.is_parallel else ""
-    call_id = (
-        f'/, "id": "[0-9A-Za-z]{{{tool_format.id_length}}}"/?' if tool_format.id_length else ""
-    )
     rule_names = [f"function_{index}" for index in range(len(tools.allowed))]
     yield f"calls: {marker} after_marker"
     yield f"after_marker: {start} call {more_calls} {end}"
-    yield f'call: ({" | ".join(rule_names)}) {call_id} "}}"'
+    yield f"call: {' | '.join(rule_names)}"
     for rule_name, function in zip(rule_names, tools.allowed, strict=True):
-        # One lexeme per JSON token, because the lexer cannot back out of a longer one into JSON.
-        header = ("{", '"name"', ": ", f'"{function.name}"', ", ", f'"{tool_format.arguments_key}"')
-        arguments = _format_schema(_get_arguments_schema(function))
-        yield f'{rule_name}: {" ".join(map(json.dumps, header))} ": " {arguments}'
+        yield f"{rule_name}: {_format_call(function, tool_format, special_ids)}"
+
+
+def _format_call(
+    function: Function, tool_format: ToolFormat, special_ids: Mapping[str, int]
+) -> str:
+    name, arguments = json.dumps(function.name), _format_schema(_get_arguments_schema(function))
+    id_pattern = f"[0-9A-Za-z]{{{tool_format.id_length}}}"
+    if isinstance(tool_format, MarkerFormat):
+        id_marker = _format_sequence([tool_format.id_marker], special_ids)
+        arguments_marker = _format_sequence([tool_format.arguments_marker], special_ids)
+        return f"{name} ({id_marker} /{id_pattern}/)? {arguments_marker} {arguments}"
+    assert isinstance(tool_format, ObjectFormat)
+    # One lexeme per JSON token, because the lexer cannot back out of a longer one into JSON.
+    header = ("{", '"name"', ": ", name, ", ", f'"{tool_format.arguments_key}"', ": ")
+    call_id = f'/, "id": "{id_pattern}"/?' if tool_format.id_length else ""
+    return f'{" ".join(map(json.dumps, header))} {arguments} {call_id} "}}"'
 
 
 def _list_text_rules(tool_format: ToolFormat, special_ids: Mapping[str, int]) -> list[str]:
