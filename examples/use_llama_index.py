@@ -13,13 +13,14 @@ BASE_URL = os.environ.get("OPENAI_BASE_URL", "http://127.0.0.1:8080/v1")
 API_KEY = os.environ.get("OPENAI_API_KEY", "unused")
 MODEL = os.environ.get("OPENAI_MODEL", "HuggingFaceTB/SmolLM2-135M-Instruct")
 
-# OpenAILike assumes that a server has neither chats nor tools.
+# OpenAILike assumes that a server has no chats, tools or JSON schemas.
 model = OpenAILike(
     api_base=BASE_URL,
     api_key=API_KEY,
     model=MODEL,
     is_chat_model=True,
     is_function_calling_model=True,
+    should_use_structured_outputs=True,
 )
 
 
