@@ -26,10 +26,42 @@ version 2, which the previous release refuses.
 The first version fetched referenced items one at a time. A read of an ended session waits for the log, so
 200 references took 5.3 s on a loaded machine. They are now fetched 32 at a time.
 
-## Evidence
+## Published templates
 
-With SmolLM2-135M-Instruct, LangChain, LiteLLM and the Vercel AI SDK each extracted a citation as JSON, made
-a required call and continued from its result. The first two raised their own context-overflow exceptions.
-The tests of the Llama 3, Qwen2.5 and Mistral formats use templates written for them from memory of the
-published ones. No published template or model of those families was run: Qwen2.5's download failed, and the
-other two were not tried.
+The tests use templates written for them. To check those, 21 templates of the supported families from
+huggingface/trl were compared with transformers 5.27.1, on five conversations with tools. The vocabulary was
+Mistral's v3 for Mistral 7B, and otherwise SmolLM2's with each family's control tokens added. The calls that
+each template renders were then given to the parser and the grammar, as if a model had written them.
+
+| Templates | Format | Identical prompts | Calls parsed, and allowed by the grammar |
+|---|---|--:|---|
+| Llama 3.1, 3.2 | `llama3` | 8 of 8; transformers refuses the two with parallel calls | All |
+| Three of Qwen2.5 | `qwen2.5` | 15 of 15 | All |
+| Mistral 7B v0.3, Nemo | `mistral` | 10 of 10 | All |
+| Four of Mistral Medium 3.5 and Large 4 | `mistral-args` | 20 of 20 | All |
+| Ten that render no tools | None | Not comparable. One refuses any system message | |
+
+These files are not in the repository. No weights of those families were run.
+
+- `mistral-args` was missing. Its call is no JSON object, so a format now has two subclasses. Small 3.2's
+  template, which was read but not run, puts `[CALL_ID]` before `[ARGS]`, and the later ones do not. One
+  format with an optional id covers both.
+- Llama models may start a call with `"type": "function"`, which no template shows; vllm-project/vllm's issue
+  46863 has an example. The parser returned such a call as text, and now accepts it.
+
+A template file gives the same prompt with any line ends. Added spaces and blank lines change the prompt
+unless the template trims them. They are kept, because they are part of a Jinja template.
+
+## Clients
+
+With SmolLM2-135M-Instruct, the programs in `examples/` ran through a proxy that killed the serving worker of
+the last shard during each JSON answer and each required call. All 12 such answers, from six runs, equalled
+the reference's for their seeds. LangChain and LiteLLM also raised their own context-overflow exceptions.
+
+Two apparent hangs were the model's. Open WebUI's request for follow-up questions had generated 3,645 tokens
+when it was cancelled. LangChain's `create_agent` with a `response_format` got three calls where it expects
+one, and the same three on each retry.
+
+`python -m benchmarks.request_latency` ran only on an overloaded machine, so its times are not figures. No
+row grew faster than its input. The slowest were the refusals and first uses of schemas, which start a
+child process.
