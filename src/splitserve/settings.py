@@ -20,6 +20,9 @@ class Settings:
     # that suits a quiet host reroutes needlessly on a noisy one. Set it on dedicated hardware whose
     # jitter is known. See journal/failure-detection.md.
     fixed_deadline_s: float | None = None
+    # Admission leaves KV memory for this many further tokens of every running session. The context
+    # length rules out preemption, but admits far fewer sessions. See journal/kv-on-demand.md.
+    kv_headroom_tokens: int = 256
 
     @property
     def timeouts(self) -> Timeouts:

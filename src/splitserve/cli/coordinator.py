@@ -125,6 +125,9 @@ def run_coordinator(
     max_queued: Annotated[int, typer.Option(min=1, help="Waiting sessions per API key.")] = 256,
     replication: Annotated[Replication, REPLICATION_OPTION] = Replication.STREAM,
     fixed_deadline: FixedDeadlineOption = None,
+    kv_headroom: Annotated[
+        int, typer.Option(min=1, help="Further tokens per session for which admission keeps KV.")
+    ] = Settings.kv_headroom_tokens,
 ) -> None:
     """Run a coordinator. One is active, and the others stand by."""
     from splitserve.coordinator.config import CoordinatorConfig, parse_worker_addresses
@@ -173,6 +176,7 @@ def run_coordinator(
             credentials is not None,
             replication,
             fixed_deadline / 1000 if fixed_deadline else None,
+            kv_headroom_tokens=kv_headroom,
         ),
         group_command=group_command,
     )

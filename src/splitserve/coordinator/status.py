@@ -27,6 +27,7 @@ COUNTER_NAMES = (
     "scheduled_tokens",
     "recomputed_tokens",
     "reroutes",
+    "preemptions",
     "lost_steps",
     "rejected_steps",
     "stale_replies",

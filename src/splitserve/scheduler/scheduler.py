@@ -13,6 +13,7 @@ from splitserve.scheduler.batching.step_builder import StepBuilder
 from splitserve.scheduler.cursors import CursorTable
 from splitserve.scheduler.interface import SendToWorker
 from splitserve.scheduler.kv.manager import KvManager
+from splitserve.scheduler.kv.preemption import choose_victim
 from splitserve.scheduler.sequence import Output, Sequence
 from splitserve.scheduler.steps import (
     SENT_STATES,
@@ -249,9 +250,15 @@ class Scheduler:
         self._assignments.record_token(sequence, output)
         if finish_reason:
             self._assignments.record_finish(self.stop_sequence(sequence), finish_reason)
-        else:
-            self._kv.blocks.extend_sequence(sequence)
-            self._cursors.queue_next_token(sequence)
+            return
+        while not self._kv.blocks.can_extend(sequence):
+            victim = choose_victim(self._cursors.sequences)
+            self._counters["preemptions"] += 1
+            self._assignments.record_decline(self.stop_sequence(victim))
+            if victim is sequence:
+                return
+        self._kv.blocks.extend_sequence(sequence)
+        self._cursors.queue_next_token(sequence)
 
     def _repeat_unmasked_rows(self, step: ScheduledStep, result: StepResult) -> dict[int, Chunk]:
         """Run the rows again that were sampled without their mask. Return them by output index."""

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import math
 from array import array
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -63,12 +62,10 @@ class Sequence:
         self.max_length = self.prompt_length + request.max_tokens
         self.tokens.extend(generated)
         self.blocks: list[Block] = []
-        self.inputs_digest = b""  # Cached by the group's `BlockManager`.
+        self.inputs_digest = b""  # The group's `BlockManager` sets these three.
+        self.reserved_count = 0  # Blocks, in addition to `blocks`.
+        self.block_limit = 0  # That of the pool when the sequence started.
         self._stop_token_ids = request.stop_token_ids
-
-    def count_max_blocks(self, block_size: int) -> int:
-        # The final token is never an input, so it needs no KV.
-        return math.ceil((self.max_length - 1) / block_size)
 
     @property
     def output_count(self) -> int:

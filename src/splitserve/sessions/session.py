@@ -9,7 +9,6 @@ A new session starts in OPENING, and one from the log in STOPPED or FINISHED. Ev
 OPENING can also change to DELETED.
 """
 
-import math
 from array import array
 from enum import Enum, auto
 from functools import cached_property
@@ -59,6 +58,7 @@ class Session:
         self.tenant = request.tenant
         self.tokens = array("i", request.prompt)  # The prompt, and then the answer.
         self.prompt_length = len(self.tokens)
+        self.max_length = self.prompt_length + request.max_tokens
         self.logprob_bytes = request.sampling.logprob_bytes  # For each token of the answer.
         self.logprobs = bytearray()
         self.cached_token_count = 0
@@ -87,10 +87,6 @@ class Session:
     @cached_property
     def request_digest(self) -> bytes:
         return hash_request(self.request)
-
-    def count_max_blocks(self, block_size: int) -> int:
-        # The final token is never an input, so it needs no KV.
-        return math.ceil((self.prompt_length + self.request.max_tokens - 1) / block_size)
 
     def find_token_finish_reason(self) -> FinishReason | None:
         """Return the finish reason that follows from the tokens alone."""

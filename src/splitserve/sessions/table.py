@@ -408,6 +408,8 @@ class SessionTable:
             return None
         if outage := self._admission.describe_outage(session):
             return outage
+        if wait_reason := self._admission.describe_wait(session):
+            return wait_reason
         stall_s = self._clock.now - self._deliveries[session.tag].progressed_at
         if stall_s <= self._clock.timeouts.session_pause_s or session.position == 0:
             return None

@@ -43,6 +43,7 @@ _CLUSTER_DESCRIPTIONS = {
     "repeated_steps": "Steps that were hedged on another route, or abandoned.",
     "reroutes": "Moves of a session to another route.",
     "recomputed_tokens": "Tokens computed again after a reroute.",
+    "preemptions": "Sessions paused because KV memory was exhausted.",
     "fenced_frames": "Messages dropped because their worker was fenced.",
     "disputed_tokens": "Tokens on which two copies disagreed.",
 }

@@ -5,12 +5,14 @@ from collections import OrderedDict
 from collections.abc import Iterable
 from itertools import takewhile
 
+from splitserve.placement.headroom import count_required_blocks
 from splitserve.protocol.scheduler import BlocksAdopted
 from splitserve.protocol.worker import NO_BLOCK, BlockCopy, BlockHeader
 from splitserve.scheduler.kv.identity import GenerationCounter, hash_content, hash_inputs
 from splitserve.scheduler.kv.inventory import KvInventory
 from splitserve.scheduler.kv.prefix_index import PrefixIndex, PrefixMatch
 from splitserve.scheduler.sequence import Block, Sequence
+from splitserve.settings import Settings
 
 logger = logging.getLogger(__name__)
 
@@ -19,7 +21,9 @@ class BlockManager:
     """A position of a block generation is assigned one token, once.
 
     Any step may therefore run late or twice: it can only write the KV that belongs there.
-    A sequence reserves blocks up to its maximum length, so it is never preempted.
+
+    A sequence gets blocks as its tokens arrive, and reserves those for its next `headroom_tokens`.
+    Reservations only keep new sequences out: they advance even if the pool cannot cover them.
 
     While a worker has a smaller pool, the blocks beyond it are excess blocks. A sequence copies
     them instead of sharing them, so they fall out of use without a recomputation.
@@ -31,6 +35,7 @@ class BlockManager:
         self.index = PrefixIndex(inventory)
         self.generations = generations
         self.unlabelled_tags: set[int] = set()  # They have gained a block since `label_blocks`.
+        self.headroom_tokens = Settings.kv_headroom_tokens
         self._inventory = inventory
         self._block_size = inventory.block_size
         self._model_fingerprint = model_fingerprint
@@ -48,8 +53,7 @@ class BlockManager:
 
     @property
     def available_count(self) -> int:
-        cached_count = len(self._cached) - len(self.list_idle_excess_blocks())
-        return max(len(self._free_indices) + cached_count - self._reserved_count, 0)
+        return max(self._count_unreferenced_blocks() - self._reserved_count, 0)
 
     def set_block_limit(self, limit: int) -> None:
         """Give new sequences only blocks with an index below `limit`."""
@@ -75,7 +79,12 @@ class BlockManager:
         in_use_count = sum(
             block.reference_count > 0 for block in self._list_shareable_blocks(match)
         )
-        return sequence.count_max_blocks(self._block_size) - in_use_count <= self.available_count
+        return self._count_required_blocks(sequence) - in_use_count <= self.available_count
+
+    def can_extend(self, sequence: Sequence) -> bool:
+        """Return whether there is a position for the token that was just appended to `sequence`."""
+        has_position = len(sequence.tokens) <= len(sequence.blocks) * self._block_size
+        return has_position or self._can_append_block(sequence)
 
     def allocate_sequence(self, sequence: Sequence, match: PrefixMatch) -> list[BlockCopy]:
         """Give `sequence` blocks for its tokens. Return the copies that the workers must make."""
@@ -87,9 +96,10 @@ class BlockManager:
             self._touch_chain(sources[-1])
         self._acquire_blocks(shared_blocks)
         sequence.blocks = list(shared_blocks)
-        self._reserved_count += sequence.count_max_blocks(self._block_size) - len(sequence.blocks)
+        sequence.block_limit = self.block_limit
         while len(sequence.blocks) * self._block_size < len(sequence.tokens):
             self._append_block(sequence)
+        self._update_reservation(sequence)
         copies = []
         for depth, source in enumerate(sources, len(shared_blocks)):
             index, generation = source.header.block, source.header.generation
@@ -108,14 +118,16 @@ class BlockManager:
             sequence.blocks[-1].tokens.append(sequence.tokens[-1])
         else:
             self._label_block(sequence.blocks[-1], sequence)
-        if token_count == capacity < sequence.max_length - 1:
+        if token_count == capacity < sequence.max_length - 1 and self._can_append_block(sequence):
             self._append_block(sequence)  # A chained step needs it before its token is known.
+        if token_count >= capacity or (token_count + self.headroom_tokens) % self._block_size == 1:
+            self._update_reservation(sequence)
 
     def release_sequence(self, sequence: Sequence) -> None:
-        self._reserved_count -= sequence.count_max_blocks(self._block_size) - len(sequence.blocks)
+        self._reserved_count -= sequence.reserved_count
         self._release_blocks(sequence.blocks)
         self._free_erased_blocks(sequence.blocks[-1])
-        sequence.blocks = []
+        sequence.blocks, sequence.reserved_count = [], 0
 
     def list_blocks(self) -> list[Block]:
         return [block for blocks in self._blocks_by_tag.values() for block in blocks]
@@ -253,12 +265,30 @@ class BlockManager:
             return match.shared_blocks
         return list(takewhile(lambda block: block not in self._excess_blocks, match.shared_blocks))
 
+    def _count_unreferenced_blocks(self) -> int:
+        return len(self._free_indices) + len(self._cached) - len(self.list_idle_excess_blocks())
+
+    def _count_required_blocks(self, sequence: Sequence) -> int:
+        return count_required_blocks(
+            len(sequence.tokens), sequence.max_length, self.headroom_tokens, self._block_size
+        )
+
+    def _update_reservation(self, sequence: Sequence) -> None:
+        reserved_count = max(self._count_required_blocks(sequence) - len(sequence.blocks), 0)
+        self._reserved_count += reserved_count - sequence.reserved_count
+        sequence.reserved_count = reserved_count
+
+    def _can_append_block(self, sequence: Sequence) -> bool:
+        if sequence.block_limit > self.block_limit and (self._excess_indices or self._cached):
+            return True
+        return self._count_unreferenced_blocks() > 0
+
     def _append_block(self, sequence: Sequence) -> None:
         while not self._free_indices and self._cached:
             self._free_block(next(iter(self._cached)))
         parent = sequence.blocks[-1] if sequence.blocks else None
         header = BlockHeader(
-            # A reservation from before `block_limit` fell may need an excess block.
+            # A sequence from before `block_limit` fell may need an excess block.
             block=(self._free_indices or self._excess_indices).popitem()[0],
             generation=self.generations.allocate_generation(),
             parent=parent.header.block if parent else NO_BLOCK,
@@ -270,7 +300,6 @@ class BlockManager:
         block = self._create_block(header, parent)
         block.reference_count = 1
         self._label_block(block, sequence)
-        self._reserved_count -= 1
         sequence.blocks.append(block)
 
     def _create_block(self, header: BlockHeader, parent: Block | None) -> Block:

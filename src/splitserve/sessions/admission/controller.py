@@ -5,6 +5,7 @@ from collections import Counter
 from dataclasses import dataclass
 
 from splitserve.clock import Clock
+from splitserve.placement.headroom import count_required_blocks
 from splitserve.placement.layout import Placement
 from splitserve.protocol.scheduler import EraseTags, GroupOutput, StartSequence, StopSequence
 from splitserve.rpc.frame import MAX_BODY_SIZE
@@ -21,6 +22,8 @@ from splitserve.settings import Settings
 MAX_STARTS_PER_CALL = 256  # The next tick continues, so the log's heartbeat is not delayed.
 MAX_UNCONFIRMED_BYTES = MAX_BODY_SIZE // 4  # Of requests on their way to the groups.
 RESERVATION_DURATION_S = 0.5
+QUEUED = "queued until the cluster has capacity"
+PREEMPTED = "swapped out until KV memory is free"
 
 
 @dataclass(slots=True, eq=False)
@@ -53,6 +56,7 @@ class AdmissionController:
         self._recovery = recovery
         self._block_size = placement.block_size
         self._max_queued = settings.max_queued
+        self._headroom_tokens = settings.kv_headroom_tokens
         self._clock = clock
         self._effects = effects
         self._queue = AdmissionQueue()
@@ -60,6 +64,7 @@ class AdmissionController:
         self._assignment_ids = itertools.count(1)
         self._running_counts: Counter[str] = Counter()  # By tenant.
         self._unconfirmed_bytes = 0
+        self._decline_reasons: dict[Session, str] = {}  # Until a group confirms the session.
 
     @property
     def queued_count(self) -> int:
@@ -81,6 +86,11 @@ class AdmissionController:
             return self.running[session].group.outage
         return None if self._groups.is_recovering else self._groups.describe_outage()
 
+    def describe_wait(self, session: Session) -> str | None:
+        """Return why `session` waits for capacity. A takeover alone is no such reason."""
+        is_queued = session.position == 0 and session not in self.running
+        return self._decline_reasons.get(session, QUEUED if is_queued else None)
+
     def estimate_cached_tokens(self, session: Session) -> int:
         hashes = hash_prefixes(session, self._block_size)
         indexes = (group.affinity for group in self._groups.values())
@@ -99,11 +109,12 @@ class AdmissionController:
         """Stop or dequeue a session. With `keeps_capacity`, a started answer gets a reservation."""
         self._queue.discard_session(session)
         self._backfill.discard_head(session)
+        self._decline_reasons.pop(session, None)
         if (assignment := self.running.get(session)) is None:
             return
         group = assignment.group
         if keeps_capacity and session.position:
-            block_count = session.count_max_blocks(self._block_size)
+            block_count = self._count_required_blocks(session)
             expires_at = self._clock.now + RESERVATION_DURATION_S
             group.capacity.add_reservation(session, block_count, expires_at)
         self._end_assignment(assignment)
@@ -127,11 +138,14 @@ class AdmissionController:
                 self._unconfirmed_bytes -= assignment.request_size
                 group.capacity.confirm_session(assignment.session)
                 self._backfill.record_start(assignment.session)
+                self._decline_reasons.pop(assignment.session, None)
 
     def requeue_declined_sessions(self, assignment_ids: list[int]) -> None:
         for assignment_id in reversed(assignment_ids):
             if assignment := self.assignments_by_id.get(assignment_id):
                 assignment.group.capacity.record_decline()
+                reason = PREEMPTED if assignment.is_confirmed else QUEUED
+                self._decline_reasons.setdefault(assignment.session, reason)
                 self._requeue_session(assignment)
 
     def requeue_group_sessions(self, group: GroupView) -> None:
@@ -188,7 +202,12 @@ class AdmissionController:
 
     def _create_entry(self, session: Session, *, has_priority: bool) -> QueueEntry:
         hashes = hash_prefixes(session, self._block_size)
-        return QueueEntry(session, hashes, session.count_max_blocks(self._block_size), has_priority)
+        return QueueEntry(session, hashes, self._count_required_blocks(session), has_priority)
+
+    def _count_required_blocks(self, session: Session) -> int:
+        return count_required_blocks(
+            len(session.tokens), session.max_length, self._headroom_tokens, self._block_size
+        )
 
     def _is_mostly_cached(self, entry: QueueEntry) -> bool:
         tag, hashes = entry.session.tag, entry.prefix_hashes

@@ -12,8 +12,8 @@ from splitserve.sessions.session import Session
 class QueueEntry:
     session: Session
     prefix_hashes: list[int]
-    block_count: int  # At its maximum length.
-    has_priority: bool  # It was generating until a fault interrupted it.
+    block_count: int  # With its headroom.
+    has_priority: bool  # It was generating until a fault or a preemption interrupted it.
 
 
 class AdmissionQueue:
