@@ -5,6 +5,9 @@ python -m benchmarks.node_faults --rows coordinator-kill machine-kill --forced-d
 
 A fault's gap is the longest of any session, from the fault until the cluster is healthy again.
 The last row hands the leadership over every 5 s. Every token is compared with the reference.
+
+Clients stay with the gateway that they have moved to, so most gateway faults hit all of them.
+They wait 7 s for a silent gateway, so `machine-pause` leaves the gateway out.
 """
 
 import asyncio
@@ -99,6 +102,7 @@ async def run_fault(target, run, row, index):
     start_s = history.get_time()
     logging.info("%s, number %d", row, index + 1)
     roles = MACHINE_ROLES if subject == "machine" else [subject]
+    roles = [role for role in roles if (role, action) != ("gateway", "pause")]
     nodes = {role: choose_node(target, status, role, index) for role in roles}
     await asyncio.gather(*(apply_fault(target, role, action, nodes[role]) for role in roles))
     end_s = history.get_time()
