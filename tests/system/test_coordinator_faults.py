@@ -39,6 +39,7 @@ def test_leadership_is_handed_back_and_forth_without_recomputing_kv(cluster):
             cluster.wait_for_takeover(status)
             load.wait_for_progress()
             assert cluster.get_counter("prefix_cache_hits") >= 6 * 300
+        wait_until(lambda: status["coordinator"] in cluster.list_exited_nodes(), "SIGTERM ends it")
         cluster.inject_fault("restart", status["coordinator"])
 
 

@@ -70,18 +70,7 @@ class CoordinatorServer:
         asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, self._hand_over_term)
         listener = await self._endpoint.listen(config.host, config.port, self._gateways)
         try:
-            async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._send_announcements())
-                tasks.create_task(self._probe.run())
-                tasks.create_task(self._leader_transfer.run())
-                await self._pool.start_processes(config.topology.group_count)
-                serving = run_with_store(
-                    config.etcd_endpoints,
-                    config.cluster_name,
-                    config.credentials,
-                    self._serve_terms,
-                )
-                await wait_for_first(serving, self._wait_for_shutdown())
+            await wait_for_first(self._run_tasks(), self._wait_for_shutdown())
         except* UserError as errors:
             raise get_first_error(errors) from None
         finally:
@@ -98,6 +87,17 @@ class CoordinatorServer:
         await self._is_stopping.wait()
         if self._term:  # Even an idle log confirms the term once per heartbeat.
             await asyncio.sleep(2 * self._timeouts.heartbeat_interval_s)
+
+    async def _run_tasks(self) -> None:
+        config = self._config
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._send_announcements())
+            tasks.create_task(self._probe.run())
+            tasks.create_task(self._leader_transfer.run())
+            await self._pool.start_processes(config.topology.group_count)
+            await run_with_store(
+                config.etcd_endpoints, config.cluster_name, config.credentials, self._serve_terms
+            )
 
     async def _serve_terms(self, log_store: LogStore) -> None:
         collector = OrphanCollector(log_store, self._config.name, self._config.retention_s)
