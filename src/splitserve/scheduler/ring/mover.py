@@ -66,7 +66,8 @@ class ShardMover:
         self._shard_bytes = list_promotion_bytes(placement)
         self._views: Mapping[int, WorkerView] = {}
         self._owners = [NO_WORKER] * len(self._shard_bytes)  # The route, even while it is broken.
-        self._plan_inputs: object = None
+        self._candidates: list[_Offers] = []  # These two determine `_offers`.
+        self._limits: Mapping[int, object] = {}
         self._offers: _Offers = {}
         self._target: WorkerRoute | None = None
         self._is_target_final = False
@@ -151,16 +152,24 @@ class ShardMover:
             (usable, Availability.STALLED),
             (hosted, Availability.STALLED),
         ):
-            yield {i: offer for i, offer in shards.items() if views[i].availability <= limit}
+            yield {
+                i: offer for i, offer in shards.items() if offer and views[i].availability <= limit
+            }
 
     def _choose_offers(self) -> None:
         candidates = list(self._list_offers())
-        limits = [(view.assignment, view.memory_limit, view.speed) for view in self._views.values()]
-        if (candidates, limits) == self._plan_inputs:
+        limits = {
+            i: (view.assignment, view.memory_limit, view.speed)
+            for i, view in self._views.items()
+            if view.hosted
+        }
+        if (candidates, limits) == (self._candidates, self._limits):
             return
-        self._plan_inputs = candidates, limits
-        self._offers = next(filter(self._has_route, candidates), {})
-        self._target, self._detour_count = None, 0
+        offers = next(filter(self._has_route, candidates), {})
+        # A new target could discard partly loaded shards, so only a relevant change causes one.
+        if offers != self._offers or any(limits.get(i) != self._limits.get(i) for i in offers):
+            self._target, self._detour_count = None, 0
+        self._candidates, self._limits, self._offers = candidates, limits, offers
 
     def _has_route(self, offers: _Offers) -> bool:
         planner = self._create_planner(offers)
