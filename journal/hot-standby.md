@@ -91,3 +91,6 @@ some tens of milliseconds instead of 300.
   conversation's next turn, whose blocks would then be orphans. The new leader checks all tags instead.
 - One simulated gap of 173 ms looked like a fault of the resume order. The simulated gateway had not
   counted the committed tokens that arrive with a new subscription's snapshot.
+- With a standby that had run for only 7 s, short prompts waited 2 s for the prefixes of thousands of
+  finished sessions. A prompt without a full block no longer waits. A longer, unknown one still does.
+- SIGTERM handed the leadership over, but the process did not exit, and the test restarted it without noticing.

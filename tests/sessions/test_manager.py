@@ -150,6 +150,14 @@ def test_prefix_recovery_skips_an_unreadable_session_and_erases_an_absent_one():
     assert harness.commands == [(0, EraseTags([1])), (0, LabelBlocks(2, request, [7]))]
 
 
+def test_only_a_prompt_with_a_full_block_waits_for_prefix_recovery():
+    harness = ManagerHarness()
+    harness.start_group(0, {100: 1})
+    harness.open_session(1, prompt=[1] * 20)
+    harness.open_session(2)
+    assert [start.request.session_id for _, start in harness.list_starts()] == ["2"]
+
+
 def test_unreadable_stored_session_fails_only_its_own_requests():
     harness = ManagerHarness()
     request = replace(create_request("1"), prompt=b"odd")

@@ -171,7 +171,7 @@ class AdmissionController:
             head = self._queue.get_head(self._running_counts)
             if head is None:
                 return
-            if is_recovering and not self._is_mostly_cached(head):
+            if is_recovering and not self._can_skip_recovery(head):
                 self._queue.defer_entry(head)
             elif group := choose_group(self._groups, head, self._block_size):
                 self._assign_session(head, group)
@@ -209,8 +209,10 @@ class AdmissionController:
             len(session.tokens), session.max_length, self._headroom_tokens, self._block_size
         )
 
-    def _is_mostly_cached(self, entry: QueueEntry) -> bool:
+    def _can_skip_recovery(self, entry: QueueEntry) -> bool:
         tag, hashes = entry.session.tag, entry.prefix_hashes
+        if not hashes and not self._groups.is_recovering:
+            return True  # Less than a block is computed sooner than the other prefixes are loaded.
         required_count = max(len(hashes) - 1, 1)
         return any(
             group.affinity.count_adopted_blocks(tag)
