@@ -60,13 +60,16 @@ while any view of it exists. A test releases a hung read into its old target and
 A wrong guess: pages counted as stored once they were in a write batch. With a blocked disk they then left memory
 with their valid length intact, and the disk was not reported. They now count as lost.
 
-The first run of `six_workers.json` discarded tail pages on every worker, 15 times in all, and twice on all
+The first run of `six_workers.json` discarded tail pages on every worker, 15 times in all, and twice on all live
 workers within a second. A tail has about 25 spare pages, or little more than a second of traffic. The likely
 causes were these, and all were changed at once:
 
 - The sync ran on the writer's thread, so a slow sync of the shared real disk stopped all writes.
 - All write-back paused during an urgent load, also in a planned move, when sessions keep running.
 - At the limit, the oldest pages were discarded even if newer ones were already stored.
+
+A run of `seven_workers.json` then logged no disk problem, but the report had also been limited to congestion
+that lasts 3 s.
 
 ## The loader's rate
 
@@ -81,6 +84,9 @@ byte verified. The direct rate is measured before each round.
 Four threads that hashed 100 kB pages used one core between them, because each page passes on the GIL. The loader
 needs about 0.4 s of CPU time per GB. Its threads waited for a core two to three times as long as they ran, so the
 host's load limits these figures.
+
+Under the profile's cap, the largest loads of four failovers in `seven_workers.json` read 171 to 189 MB in 2.21 to
+2.42 s, which is 97 to 99% of the cap.
 
 A read's size follows the measured rate. Eight reads of 8 MiB take 0.8 s on the profile's disk, which an urgent
 load would have to wait for.
