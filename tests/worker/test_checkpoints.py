@@ -123,6 +123,7 @@ async def test_restore_hides_the_inventory_and_keeps_later_changes(
     report = await client.get_report()
     assert set(report.headers) == {CHAIN[0], newer, CHAIN[3]}
     assert decode_states(report.block_states) == {1: (1, 16), 2: (10, 0), 7: (4, 0)}
+    assert report.disk_problem is None
     assert read_pages(client.device, LAYOUT, 1) == contents[0]
     erased = [[page[8:] for page in pages] for pages in contents[1:]]
     await wait_for_checkpoint(client, contents[:1], erased)

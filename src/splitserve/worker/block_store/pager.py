@@ -127,7 +127,7 @@ class Pager:
                     pages.absent_lengths[layer, block] = 0
                     continue
                 if data and pages.slots[layer, block] == block:  # A copy's source may be erased.
-                    self._record_damage()
+                    self._record_damage(layer, np.array([block]))
                 self._lose_pages(layer, np.array([block]))
 
     async def verify_pages(self, layer: int, blocks: range, scratch: memoryview) -> None:
@@ -176,8 +176,10 @@ class Pager:
             pages.clear_pages(layer, blocks)
             self.cache.table.mark_changed(blocks)
 
-    def _record_damage(self) -> None:
-        self._disk.monitor.record_problem("KV on the disk was damaged, and has been discarded")
+    def _record_damage(self, layer: int, blocks: Blocks) -> None:
+        # A power loss tears the last writes of a process, which is no fault of the disk.
+        if not self._pages.is_restored[layer, blocks].all():
+            self._disk.monitor.record_problem("KV on the disk was damaged, and has been discarded")
 
     def _record_read_error(self, error: OSError) -> None:
         cause = error.strerror or "timeout"
@@ -203,7 +205,7 @@ class Pager:
         failed = np.intersect1d(failed, self._list_stored_blocks(layer))  # Others have changed.
         failed = failed[pages.slot_checksums[layer, failed] == checksums[failed]]
         if len(failed) and is_readable:
-            self._record_damage()
+            self._record_damage(layer, failed)
         self._lose_pages(layer, failed)
         return is_readable
 

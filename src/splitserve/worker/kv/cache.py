@@ -222,6 +222,7 @@ class KvCache:
         lengths = stored.lengths[layers]
         pages.valid_lengths[layers, block] = pages.absent_lengths[layers, block] = lengths
         pages.record_slot(layers, block, lengths, checksums := stored.checksums[layers])
+        pages.is_restored[layers, block] = True
         pages.sealed_checksums[layers, block] = checksums * (lengths == table.block_size)
         table.mark_changed(block)
 

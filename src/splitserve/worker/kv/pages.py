@@ -19,6 +19,7 @@ class PageTable:
         # for the copy of an absent page, which shares its source's until it has been read.
         self.slots = np.zeros(shape, np.int32)
         self.slot_checksums = np.zeros(shape, np.uint64)
+        self.is_restored = np.zeros(shape, np.bool_)  # An earlier process wrote the slot.
 
     def clear_pages(self, layers: int | slice, blocks: int | slice | Blocks) -> None:
         for values in (self.valid_lengths, self.stored_lengths, self.absent_lengths):
@@ -37,6 +38,7 @@ class PageTable:
     ) -> None:
         """Record what the slots of `block` hold, for one layer or an array of them."""
         self.stored_lengths[layer, block] = length
+        self.is_restored[layer, block] = False
         self.slots[layer, block] = block
         self.slot_checksums[layer, block] = checksum
 
