@@ -80,10 +80,13 @@ byte verified. The direct rate is measured before each round.
 |---|---|---|---|
 | 4 threads, each reading 2 MiB and hashing its pages | 1.65, 1.75, 1.29 | 4.8 to 6.3 | 21 to 35% |
 | 8 threads, reads of up to 8 MiB, one thread for page checksums | 2.34, 2.79, 3.07, 2.97 | 4.2 to 4.4 | 54 to 74% |
+| The same with `--layers 2` | 1.16, 1.54, 2.07 | 3.5 to 3.9 | 32 to 60% |
+| Reads of 8 ms instead of 4 ms at the measured rate, with `--layers 2` | 2.25, 3.07, 3.75 | 2.6 to 5.1 | 88, 84, 73% |
 
 Four threads that hashed 100 kB pages used one core between them, because each page passes on the GIL. The loader
 needs about 0.4 s of CPU time per GB. Its threads waited for a core two to three times as long as they ran, so the
-host's load limits these figures.
+host's load limits these figures. Polls took up to 25 ms in the last run. The target of 80% in every round is not
+shown yet.
 
 Under the profile's cap, the largest loads of four failovers in `seven_workers.json` read 171 to 189 MB in 2.21 to
 2.42 s, which is 97 to 99% of the cap.
