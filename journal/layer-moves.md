@@ -45,6 +45,9 @@ move protocol to recover. A wrong decision costs a rejected step, since workers 
   fixed cost made a failover's two-layer stage look three times slower. Its worker then got fewer layers, and looked
   slower still. Eight workers changed their route about 90 times in a minute. A stage now counts as slow only if it also
   takes longer than its peers' whole stages.
+- **An eviction restarted the worker's running loads,** and a boundary shift evicts in mid-promotion. One disk read four
+  layers instead of three: 4.49 s instead of 3.52 s on seven workers with 0.5 GB/s disks and short contexts. The first
+  guess, that the mover replanned in mid-failover, was true but changed nothing. The model has no such loader.
 - **A returning worker made all others appear to lag,** probably because its fresh report counted as missed KV.
   Blocks that are still growing are now exempt. The machine was overloaded, so the cause is not certain.
 

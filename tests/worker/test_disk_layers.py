@@ -143,6 +143,24 @@ async def test_evicted_layer_is_reported_with_its_assignment(pair):
     assert list(report.residency[:3]) == [Residency.DISK, Residency.NONE, Residency.NONE]
 
 
+async def test_eviction_does_not_restart_a_running_load(pair, monkeypatch):
+    started_layers, may_finish, load_layer = [], asyncio.Event(), pager.Pager.load_layer
+
+    async def load_layer_slowly(self, layer):
+        started_layers.append(layer)
+        await may_finish.wait()
+        await load_layer(self, layer)
+
+    monkeypatch.setattr(pager.Pager, "load_layer", load_layer_slowly)
+    pair.backup.send_message(AssignLayers(10, [1, 2, 3], [4, 5, 0]))
+    await wait_until(lambda: started_layers)
+    pair.backup.send_message(AssignLayers(11, [2, 3, 4], [5, 0, 1]))
+    await wait_until(lambda: 4 in started_layers)
+    may_finish.set()
+    await pair.backup.wait_for_report(lambda report: report.residency[4] == Residency.MEMORY)
+    assert started_layers == [3, 4]
+
+
 async def test_copy_of_an_absent_page_is_completed_from_the_disk(pair, expected_tokens):
     fork = [CHAIN[0], *create_chain([30, 31, 32], 200, parent=CHAIN[0])]
     for client in (pair.primary, pair.backup):

@@ -153,10 +153,12 @@ class LayerLoader:
         self._log_urgent_load(is_running=bool(urgent))
         if not urgent and served <= layers.definitions.keys():
             self._served_loaded.set()
+        loads = dict(self._list_loads(urgent or pending))
         if evictions := dict(self._list_evictions()):
-            return evictions  # The loads need their memory.
+            # New loads need their memory. Running loads have theirs, and would lose their progress.
+            return evictions | {key: job for key, job in loads.items() if key in self._tasks}
         if pending:
-            return dict(self._list_loads(urgent or pending))
+            return loads
         return dict(self._list_background_jobs())
 
     def _log_urgent_load(self, *, is_running: bool) -> None:
