@@ -36,7 +36,8 @@ With 23,504 sessions (388 MB) instead of 941, a takeover on the journal loaded 2
 With an idle leader and an empty log, three journal nodes used 3.8% of a core and wrote 0.74 GB a day
 (over 20 s). etcd used 24% and wrote 83 GB a day, and the tuned one 39% and 84 GB (over 5 s). With 367 MB,
 20 to 40 s after the load, the journal still used 16% and wrote at 24 GB a day. Its scrubbing and erasure
-run in that window, but their shares were not measured.
+run in that window, but their shares were not measured. On a small `demo` log the writes ended: in successive
+20 s after a load, the three nodes wrote at 56, 3.3, 1.4, 0.9, 0.9 and 1.4 GB a day.
 
 ## Decisions
 
