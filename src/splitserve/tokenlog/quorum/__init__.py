@@ -1,1 +1,4 @@
-"""The quorum journal: a store whose only leader is its writer. See docs/quorum-journal.md."""
+"""The quorum journal: a store whose only leader is its writer.
+
+See docs/internals/quorum-journal.md.
+"""
