@@ -14,6 +14,7 @@ from splitserve.model.digest_cache import get_cached_digest
 from splitserve.user_cache import get_cache_directory
 from splitserve.worker.block_store.file import FILE_PATH
 from splitserve.worker.disk.reader import ALIGNMENT
+from splitserve.worker.tier import store as tier_store
 from tests.formats import contents
 from tests.formats.contents import SAMPLE_DIRECTORY
 from tests.worker.stored_blocks import (
@@ -21,6 +22,7 @@ from tests.worker.stored_blocks import (
     open_blob_store,
     read_checkpoint,
 )
+from tests.worker.stored_chains import BLOCK_KEYS, create_pages, open_chain_store
 
 JSON_VERSION_CHANGE = (b'"format_version": 1', b'"format_version": 99')
 
@@ -49,6 +51,13 @@ def test_digest_cache(tmp_path, monkeypatch, name, expected):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     shutil.copytree(SAMPLE_DIRECTORY / "digests-v1", get_cache_directory() / name)
     assert get_cached_digest(contents.DIGEST_KEY, lambda: "recomputed") == expected
+
+
+def test_disk_tier(tmp_path, monkeypatch):
+    shutil.copytree(SAMPLE_DIRECTORY / "kv-tier-v1", tmp_path / tier_store.TIER_DIRECTORY)
+    assert open_chain_store(tmp_path).read_blocks(BLOCK_KEYS) == [*map(create_pages, BLOCK_KEYS)]
+    monkeypatch.setattr(tier_store, "FORMAT_VERSION", 99)
+    assert open_chain_store(tmp_path).list_tags() == []
 
 
 def test_kv_checkpoint(tmp_path):

@@ -73,6 +73,7 @@ class HashDevice:
 
     def __init__(self, layout):
         self._pool = np.zeros((layout.block_count, BLOCK_SIZE, layout.layer_count), np.uint64)
+        self._page_bytes = layout.page_bytes
 
     def damage_kv(self):
         self._pool ^= 1
@@ -89,6 +90,12 @@ class HashDevice:
         values = np.frombuffer(data, np.uint64).reshape(-1, len(layers))
         for block, start, count in ranges:
             pool[block, start : start + count], values = values[:count], values[count:]
+
+    def read_kv_page(self, layer, block, token_count):
+        return self._pool[block, :token_count, layer].tobytes().ljust(self._page_bytes, b"\0")
+
+    def write_kv_page(self, layer, block, page, token_count):
+        self._pool[block, :token_count, layer] = np.frombuffer(page, np.uint64, token_count)
 
     def erase_kv_page(self, layer, block, offset):
         self._pool[block, offset:, layer] = 0

@@ -3,23 +3,26 @@
 import dataclasses
 from array import array
 
-from splitserve.protocol.session import OpenSession, SessionRequest, SessionUpdates
+from splitserve.protocol.session import Accepted, OpenSession, SessionRequest, SessionUpdates
 from splitserve.tensor.sampling import SamplingParams
 from tests.simulation.harness import RecordingGateway
 from tests.simulation.model import BLOCK_SIZE, VOCAB_SIZE, generate_reference
 from tests.simulation.world import World
 
 
-class SmallPoolWorld(World):
-    def __init__(self, seed, replication):
-        self._counters = []  # Of the schedulers of earlier terms.
-        super().__init__(seed, replication, group_counts=(1, 1, 2), has_shadows=seed % 2 == 0)
+class SmallPoolMixin:
+    context_count = 1  # That fit in the pool.
 
     def start_coordinators(self):
-        self.placement = self.placement.resize_pool(self.placement.blocks_per_session)
+        self._counters = []  # Of the schedulers of earlier terms.
+        self.resize_pool()
         headroom_tokens = self.rng.choice([1, BLOCK_SIZE])
         self.settings = dataclasses.replace(self.settings, kv_headroom_tokens=headroom_tokens)
         super().start_coordinators()
+
+    def resize_pool(self):
+        block_count = self.context_count * self.placement.blocks_per_session
+        self.placement = self.placement.resize_pool(block_count)
 
     def set_leader(self, coordinator):
         if self.leader:
@@ -31,6 +34,13 @@ class SmallPoolWorld(World):
 
     def _list_counters(self):
         return [group.counters for group in self.list_groups() if group]
+
+
+class SmallPoolWorld(SmallPoolMixin, World):
+    def __init__(self, seed, replication, group_counts=(1, 1, 2), **options):
+        super().__init__(
+            seed, replication, group_counts=group_counts, has_shadows=seed % 2 == 0, **options
+        )
 
 
 @dataclasses.dataclass
@@ -70,7 +80,7 @@ class CheckingGateway(RecordingGateway):
         if isinstance(message, SessionUpdates):
             for update in message.updates:
                 self._apply_update(update)
-        else:
+        elif not isinstance(message, Accepted):
             self._turns[message.channel].cached_token_count = message.cached_token_count
             self._apply_update(message)
 

@@ -22,8 +22,10 @@ from splitserve.protocol.worker import (
     CopyBlocks,
     DropBlocks,
     FetchBlocks,
+    LoadChain,
     RejectionCode,
     Residency,
+    SaveChain,
     StepResult,
 )
 from splitserve.worker.block_store import pager, write_back
@@ -34,6 +36,7 @@ from splitserve.worker.layers import disk_scrub
 from splitserve.worker.weights.blob_store import BLOB_DIRECTORY
 from tests.helpers import TIMEOUT_S, flip_bit, wait_until
 from tests.worker.core_harness import create_chain, create_step, decode_states, list_keys
+from tests.worker.helpers import add_block_keys, send_tier_command
 from tests.worker.socket_harness import MODEL, MODEL_LAYOUT, WorkerClient
 from tests.worker.stored_blocks import count_stored_pages, read_pages
 
@@ -335,3 +338,13 @@ async def test_valid_kv_is_correct_while_layers_move(pair, monkeypatch, seed):
             ranges = np.array([[block, 0, length]], np.int32)
             expected = pair.primary.device.read_kv(ranges, layers)
             assert pair.backup.device.read_kv(ranges, layers) == expected
+
+
+async def test_disk_tier_saves_and_loads_the_layers_on_disk(pair, expected_tokens):
+    new_chain = create_chain([20, 21, 22, 23], first_generation=200)
+    for client in (pair.primary, pair.backup):
+        await send_tier_command(client, SaveChain(1, 7, add_block_keys(CHAIN[:2])))
+        client.send_message(DropBlocks(list_keys(CHAIN)))
+        await send_tier_command(client, LoadChain(2, add_block_keys(new_chain[:2])))
+    await pair.backup.assign_layers(LAST, FIRST)
+    assert await pair.generate_tokens((0, 1), PROMPT, 32, 12, new_chain) == expected_tokens

@@ -56,6 +56,12 @@ def run_worker(
         bool,
         typer.Option(help="Keep KV on disk, for restarts and for backups that exceed the memory."),
     ] = True,
+    kv_disk_size: Annotated[
+        str,
+        typer.Option(
+            metavar="SIZE", help="The limit for idle conversations on disk; 0 keeps none."
+        ),
+    ] = "128GiB",
     failure_domain: Annotated[
         str | None,
         typer.Option(
@@ -98,7 +104,11 @@ def run_worker(
     memory_limit = _get_default_memory_limit() if memory is None else parse_size(memory)
     emulated_time = None if step_time is None else parse_step_time(step_time)
     worker_directory = open_directory(
-        directory, parse_size(cache_size), stores_kv=kv_checkpoints, disk_rates_path=disk_rates_file
+        directory,
+        parse_size(cache_size),
+        stores_kv=kv_checkpoints,
+        tier_size=parse_size(kv_disk_size),
+        disk_rates_path=disk_rates_file,
     )
 
     # Loading the kernels can take seconds, so the options are checked first.

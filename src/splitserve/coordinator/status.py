@@ -28,6 +28,7 @@ COUNTER_NAMES = (
     "recomputed_tokens",
     "reroutes",
     "preemptions",
+    "loaded_tokens",
     "lost_steps",
     "rejected_steps",
     "stale_replies",

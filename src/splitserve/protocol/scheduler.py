@@ -118,6 +118,12 @@ class BlocksAdopted(Message):
     labelled_tags: list[int] = []  # Those of the other blocks.
 
 
+class TagsStored(Message):
+    """A worker's disk tier has KV of these sessions. The coordinator erases those that are gone."""
+
+    tags: list[int]
+
+
 class GroupOutput(Message):
     """What happened to the assignments since the last output, to be applied in field order."""
 
@@ -206,6 +212,6 @@ class CommandBatch(Message):
     commands: list[GroupCommand]
 
 
-GroupEvent = BlocksAdopted | GroupOutput | WorkerDefect | GroupStatus
+GroupEvent = BlocksAdopted | TagsStored | GroupOutput | WorkerDefect | GroupStatus
 ToGroup = FollowGroup | StartGroup | CommandBatch
 FromGroup = ProcessReady | ShadowStatus | GroupEvent

@@ -13,6 +13,7 @@ from splitserve.protocol.worker import (
     Residency,
     StepRejected,
     StepResult,
+    TierReply,
     WorkerEvent,
 )
 from splitserve.tensor.grammar import MAX_GRAMMAR_BYTES
@@ -57,12 +58,12 @@ def validate_worker_event(
 
 
 def validate_blocks(
-    message: Report | StepRejected | BlockList, block_count: int, block_size: int
+    message: Report | StepRejected | TierReply | BlockList, block_count: int, block_size: int
 ) -> None:
     if len(message.block_states) % BLOCK_STATE.itemsize:
         raise InvalidMessageError("block_states is truncated")
     states = np.frombuffer(message.block_states, BLOCK_STATE)
-    headers = () if isinstance(message, StepRejected) else message.headers or ()
+    headers = () if isinstance(message, StepRejected | TierReply) else message.headers or ()
     if (
         (states["block"].view(np.uint32) >= block_count).any()
         or (states["valid_length"].view(np.uint16) > block_size).any()

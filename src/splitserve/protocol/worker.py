@@ -19,6 +19,7 @@ from splitserve.tensor.device import KvLayout
 
 NO_BLOCK = -1
 TRACE_DIGEST_SIZE = 8
+BLOCK_KEY_SIZE = 32
 
 Route = tuple[int, ...]  # One worker id per shard.
 LayerRange = tuple[int, int]  # The start and the stop of consecutive layers of the model.
@@ -443,6 +444,45 @@ class Scrub(Message):
     """Verify all weights and full KV blocks and repeat the self-test now, without pacing."""
 
 
+# The disk tier. Each command is safe to repeat, and is answered by a `TierReply`.
+
+
+class KeyedBlock(Record, frozen=True):
+    header: BlockHeader
+    # A digest of all that determines the block's KV. It is opaque to the worker.
+    key: Annotated[bytes, msgspec.Meta(min_length=BLOCK_KEY_SIZE, max_length=BLOCK_KEY_SIZE)]
+
+
+class SaveChain(Message):
+    """Store the full pages of `blocks` under their keys, until session `tag` is erased."""
+
+    request_id: int
+    tag: Unsigned
+    blocks: list[KeyedBlock]
+
+
+class LoadChain(Message):
+    """Fill `blocks` with the stored pages, in order, up to the first key that is missing."""
+
+    request_id: int
+    blocks: list[KeyedBlock]
+
+
+class EraseChains(Message):
+    """Erase the blocks that only these sessions have saved. There is no reply if that fails."""
+
+    request_id: int
+    tags: list[int]
+    lists_tags: bool = False
+
+
+class TierReply(Message):
+    request_id: int
+    tags: list[int]  # Of all stored chains, for `lists_tags`.
+    block_states: bytes  # BLOCK_STATE of the blocks of a `LoadChain`.
+    change_count: int  # As in `Report`, at the time of `block_states`.
+
+
 # Progress
 
 # A block has one record for each run of consecutive hosted layers with the same valid length.
@@ -502,6 +542,7 @@ class Report(Message):
     assignment_version: int = 0
     served_layers: list[int] | None = None  # Of that assignment, whenever `headers` is not None.
     residency: bytes = b""  # One `Residency` per layer of the KV pool.
+    has_disk_tier: bool = False
 
 
 DeviceCommand = (
@@ -516,8 +557,11 @@ DeviceCommand = (
     | AwaitLayers
 )
 BlockCommand = CopyBlocks | DropBlocks | FetchBlocks
-ControlMessage = Configure | AssignLayers | Step | ChainedStep | BlockCommand | Scrub | Poll
-WorkerEvent = StepResult | StepRejected | Report
+TierCommand = SaveChain | LoadChain | EraseChains
+ControlMessage = (
+    Configure | AssignLayers | Step | ChainedStep | BlockCommand | Scrub | Poll | TierCommand
+)
+WorkerEvent = StepResult | StepRejected | Report | TierReply
 FromWorker = (
     WorkerEvent
     | WorkerInfo

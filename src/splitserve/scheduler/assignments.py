@@ -21,10 +21,12 @@ class AssignmentTable:
     def find_sequence(self, assignment_id: int) -> Sequence | None:
         return self._sequences.get(assignment_id)
 
-    def add_assignment(self, assignment_id: int, sequence: Sequence, cached_count: int) -> None:
+    def add_assignment(self, assignment_id: int, sequence: Sequence) -> None:
         self._sequences[assignment_id] = sequence
         self._assignment_ids[sequence] = assignment_id
-        self.output.cached_counts[assignment_id] = cached_count
+
+    def record_start(self, sequence: Sequence, cached_count: int) -> None:
+        self.output.cached_counts[self._assignment_ids[sequence]] = cached_count
         self.mark_output_urgent()  # The client's response waits for it.
 
     def remove_assignment(self, sequence: Sequence) -> int:

@@ -11,7 +11,7 @@ from collections import Counter
 from splitserve.clock import Clock, IntervalTimer
 from splitserve.protocol import scheduler as messages
 from splitserve.protocol.validation import ModelLimits, validate_worker_event
-from splitserve.protocol.worker import RejectionCode, Report, StepRejected, StepResult
+from splitserve.protocol.worker import RejectionCode, Report, StepRejected, StepResult, TierReply
 from splitserve.rpc.frame import Envelope
 from splitserve.scheduler import interface as events
 from splitserve.scheduler.assignments import AssignmentTable
@@ -34,6 +34,9 @@ from splitserve.scheduler.scheduler import Scheduler
 from splitserve.scheduler.sequence import Sequence
 from splitserve.scheduler.status import StatusBuilder
 from splitserve.scheduler.steps import ScheduledStep, StepTable
+from splitserve.scheduler.tier.client import TierClient
+from splitserve.scheduler.tier.loader import ChainLoader
+from splitserve.scheduler.tier.saver import ChainSaver
 from splitserve.scheduler.verifier import OutputPolicy, Verifier
 from splitserve.scheduler.workers import WorkerTable
 
@@ -42,6 +45,7 @@ logger = logging.getLogger(__name__)
 # Long enough for fresh reports, which save recomputing tokens.
 REROUTE_DELAY_S = 0.004
 REPORT_TIMEOUT_S = 0.025  # For the reports of the workers that replace a disconnected one.
+TIER_INTERVAL_S = 0.05
 STEP_FAILURE_CODES = (RejectionCode.INVALID_STEP, RejectionCode.DEVICE_ERROR)
 
 
@@ -86,6 +90,10 @@ class SchedulerCore:
         self.replicas = ReplicaTable(placement, inventory, self.detector, self.degradation)
         self.kv = KvManager(start, generation_offset, recovery, self.workers, self.replicas)
         self.assignments = AssignmentTable(clock, topology.group_count)
+        self._tier = TierClient(clock, start.epoch, self.workers, self.detector)
+        self._saver = ChainSaver(clock, placement, self.kv.blocks, self._tier)
+        self._loader = ChainLoader(self.kv.blocks, inventory, self._tier)
+        self._tier_timer = IntervalTimer(clock, TIER_INTERVAL_S)
         self._isolation = IsolationTable()
         self.ring = (
             RingController(
@@ -112,6 +120,8 @@ class SchedulerCore:
             clock,
             self.assignments,
             self.kv,
+            self._saver,
+            self._loader,
             self.cursors,
             self.steps,
             self._depth,
@@ -180,6 +190,9 @@ class SchedulerCore:
         self._update_health()
         self._monitor_progress()
         self._probe_lanes()
+        if self._tier_timer.restart_if_due():
+            self._tier.handle_tick()
+            self._saver.start_saves()
         if self.kv.is_recovering:
             self._try_finish_recovery()
         elif self._scan_timer.restart_if_due():
@@ -205,7 +218,7 @@ class SchedulerCore:
 
     def _monitor_progress(self) -> None:
         routes = [route for route in self.cursors.router.preferred_routes if route]
-        has_sequences = bool(self.cursors.sequences)
+        has_sequences = len(self.cursors.sequences) > self._loader.running_count
         self._progress.handle_tick(
             self.detector.step_latency_s,
             has_runnable_sequences=has_sequences and self._has_lease and bool(routes),
@@ -281,7 +294,9 @@ class SchedulerCore:
             case messages.EraseTags(tags):
                 for tag in tags:
                     self._recovery.sequences.pop(tag, None)
+                    self._saver.discard_chain(tag)
                     self.kv.blocks.erase_tag(tag)
+                self._tier.erase_tags(tags)
             case messages.WorkerDefect(worker_id, incarnation, defect):
                 self._handle_defect(worker_id, incarnation, defect)
             case _:
@@ -347,6 +362,7 @@ class SchedulerCore:
         self.detector.poll_workers(min_interval_s=0)
         self._scheduler.abandon_worker(worker_id)
         self._probes.abandon_worker(worker_id)
+        self._tier.remove_worker(worker_id)
         self._update_routes(REROUTE_DELAY_S)
 
     def _handle_defect(self, worker_id: int, incarnation: int, defect: str) -> None:
@@ -382,6 +398,8 @@ class SchedulerCore:
                 self._handle_rejection(worker_id, message)
             case Report():
                 self._handle_report(worker_id, envelope.incarnation, message)
+            case TierReply():
+                self._handle_tier_reply(worker_id, message)
         self._schedule_work()
 
     def _handle_result(self, worker_id: int, result: StepResult) -> None:
@@ -408,9 +426,7 @@ class SchedulerCore:
                 self._isolate_step(step, worker_id, rejection.reason)
             elif rejection.code is RejectionCode.NO_KV_POOL:
                 self._record_device_failure(worker_id, rejection.reason)
-            # Reports list only changes, so none would correct a state that a late rejection set.
-            if rejection.change_count >= self.detector.get_inventory_version(worker_id):
-                self.kv.apply_block_states(worker_id, rejection.block_states)
+            self._apply_reply_states(worker_id, rejection)
             self._scheduler.abandon_steps([step])
             self.cursors.request_reroute(REROUTE_DELAY_S)
         elif self._probes.pop_probe(rejection.step_id):
@@ -418,6 +434,18 @@ class SchedulerCore:
                 self._record_device_failure(worker_id, rejection.reason)
         else:
             self.counters["stale_replies"] += 1
+
+    def _handle_tier_reply(self, worker_id: int, reply: TierReply) -> None:
+        if reply.block_states and self.replicas.has_inventory(worker_id):
+            self._apply_reply_states(worker_id, reply)
+        if reply.tags:
+            self._send_to_coordinator(messages.TagsStored(reply.tags))
+        self._tier.handle_reply(worker_id, reply)
+
+    def _apply_reply_states(self, worker_id: int, reply: StepRejected | TierReply) -> None:
+        # Reports list only changes, so none would correct a state that a late reply set.
+        if reply.change_count >= self.detector.get_inventory_version(worker_id):
+            self.kv.apply_block_states(worker_id, reply.block_states)
 
     def _handle_report(self, worker_id: int, incarnation: int, report: Report) -> None:
         is_expected = self.detector.is_expected(worker_id, report)
@@ -435,6 +463,8 @@ class SchedulerCore:
         self.workers.record_report(worker_id, report, self._clock.now)
         if report.headers is not None:
             self.kv.start_inventory(worker_id, report.headers)
+            if report.has_disk_tier:
+                self._tier.add_worker(worker_id)
         self.kv.apply_block_states(worker_id, report.block_states)
         self.cursors.record_report(worker_id)
         has_moved = self.ring is not None and self.ring.record_report(worker_id, report)

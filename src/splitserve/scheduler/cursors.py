@@ -60,6 +60,9 @@ class CursorTable:
     def list_cursors(self) -> list[Cursor]:
         return [cursor for cursors in self._cursors.values() for cursor in cursors.values()]
 
+    def list_unrouted_cursors(self) -> list[Cursor]:
+        return [cursor for cursor in self.list_cursors() if cursor.pipeline is None]
+
     def prefers_replica_index(self, sequence: Sequence, replica_index: int) -> bool:
         return replica_index in self._cursors[sequence]
 
@@ -163,6 +166,12 @@ class CursorTable:
             if owner and not (owner.pipeline and owner.is_prefilling):
                 self._route_cursor(cursor)
 
+    def route_new_cursors(self) -> None:
+        """Route the cursors that have never had a route, such as those that waited for a load."""
+        for cursor in self.list_unrouted_cursors():
+            if not cursor.scheduled_count:
+                self._route_cursor(cursor)
+
     def share_pipeline_depth(self, depth: float) -> None:
         """Divide the `depth` steps that may cross a worker among the routes that cross it."""
         if depth == self._shared_depth:
@@ -197,6 +206,9 @@ class CursorTable:
     def _route_cursor(self, previous: Cursor, ignored_lag: int = 0) -> None:
         """Replace a cursor with one on its cheapest route, unless it is already on that route."""
         sequence, replica_index = previous.sequence, previous.replica_index
+        if previous.pipeline is None and any(block.is_loading for block in sequence.blocks):
+            self._cursors[sequence][replica_index] = previous.create_waiter(prefill_owner=None)
+            return
         computed_counts = self._inventory.count_computed_tokens(sequence.blocks)
         failure_counts = self._isolation.get_failure_counts(sequence)
         route = self.router.find_route(computed_counts, replica_index, failure_counts)

@@ -3,6 +3,7 @@
 import logging
 from collections import Counter
 from collections.abc import Iterable
+from functools import partial
 
 from splitserve.clock import Clock
 from splitserve.protocol.worker import MaskStatus, StepResult
@@ -22,6 +23,8 @@ from splitserve.scheduler.steps import (
     StepTable,
     filter_steps,
 )
+from splitserve.scheduler.tier.loader import ChainLoader
+from splitserve.scheduler.tier.saver import ChainSaver
 from splitserve.scheduler.verifier import OutputPolicy, Verdict
 
 logger = logging.getLogger(__name__)
@@ -42,6 +45,8 @@ class Scheduler:
         clock: Clock,
         assignments: AssignmentTable,
         kv: KvManager,
+        saver: ChainSaver,
+        loader: ChainLoader,
         cursors: CursorTable,
         steps: StepTable,
         depth: PipelineDepth,
@@ -53,6 +58,8 @@ class Scheduler:
         self._clock = clock
         self._assignments = assignments
         self._kv = kv
+        self._saver = saver
+        self._loader = loader
         self._cursors = cursors
         self._steps = steps
         self._depth = depth
@@ -103,19 +110,22 @@ class Scheduler:
         """Give a sequence its blocks and its routes, or decline it if the KV pool is too full."""
         # After a mismatch, other cached blocks may be damaged too.
         uses_cache = not self._output_policy.has_mismatch(sequence)
+        self._saver.protect_chains()
         cached_count = self._kv.allocate_sequence(sequence, uses_cache=uses_cache)
         if cached_count is None:
             self._output_policy.remove_sequence(sequence)
             self._assignments.record_decline(assignment_id)
             return
+        self._assignments.add_assignment(assignment_id, sequence)
+        finish_load = partial(self._finish_load, sequence, cached_count)
+        if not (uses_cache and self._loader.start_load(sequence, cached_count, finish_load)):
+            self._confirm_sequence(sequence, cached_count)
         self._cursors.add_sequence(sequence)
-        self._assignments.add_assignment(assignment_id, sequence, cached_count)
-        self._counters["prefix_cache_queries"] += len(sequence.tokens)
-        self._counters["prefix_cache_hits"] += cached_count
 
     def stop_sequence(self, sequence: Sequence) -> int:
         """Remove a running sequence, and return its assignment id."""
         self._output_policy.remove_sequence(sequence)
+        self._saver.add_sequence(sequence)
         return self._release_sequence(sequence)
 
     def fail_sequence(self, sequence: Sequence, reason: str) -> None:
@@ -129,6 +139,17 @@ class Scheduler:
         for assignment_id, sequence in zip(assignment_ids, sequences, strict=True):
             self._output_policy.discard_outputs(sequence)
             self.start_sequence(assignment_id, sequence)
+
+    def _finish_load(self, sequence: Sequence, cached_count: int, loaded_count: int | None) -> None:
+        if loaded_count is not None:
+            self._counters["loaded_tokens"] += loaded_count
+            self._confirm_sequence(sequence, cached_count + loaded_count)
+        self._cursors.route_new_cursors()
+
+    def _confirm_sequence(self, sequence: Sequence, cached_count: int) -> None:
+        self._assignments.record_start(sequence, cached_count)
+        self._counters["prefix_cache_queries"] += len(sequence.tokens)
+        self._counters["prefix_cache_hits"] += cached_count
 
     def _release_sequence(self, sequence: Sequence) -> int:
         self._cursors.remove_sequence(sequence)
@@ -252,9 +273,12 @@ class Scheduler:
             self._assignments.record_finish(self.stop_sequence(sequence), finish_reason)
             return
         while not self._kv.blocks.can_extend(sequence):
+            if self._saver.unpin_oldest_chain():
+                continue
             victim = choose_victim(self._cursors.sequences)
             self._counters["preemptions"] += 1
             self._assignments.record_decline(self.stop_sequence(victim))
+            self._saver.expedite_save(victim.tag)
             if victim is sequence:
                 return
         self._kv.blocks.extend_sequence(sequence)

@@ -23,6 +23,8 @@ class Block:
     inputs_digest: bytes = b""  # That of a sequence which its content digest is known to match.
     lookup_key: tuple[int | str, int] | None = None
     reference_count: int = 0
+    pin_count: int = 0  # Those of its references that await a save to the disk tier.
+    is_loading: bool = False  # From the disk tier. Its sequences wait.
     child_count: int = 0
     is_erased: bool = False  # Its session is gone, so it is freed once nothing depends on it.
 

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from splitserve.clock import Clock, IntervalTimer
 from splitserve.placement.layout import Placement
 from splitserve.placement.topology import GroupMode
-from splitserve.protocol.scheduler import BlocksAdopted, GroupOutput, GroupStatus
+from splitserve.protocol.scheduler import BlocksAdopted, GroupOutput, GroupStatus, TagsStored
 from splitserve.protocol.session import SessionCommand, Unsubscribe
 from splitserve.protocol.validation import ModelLimits
 from splitserve.sessions.admission.affinity import AffinityIndex
@@ -107,7 +107,7 @@ class SessionManager:
         self.admission.requeue_group_sessions(self.groups.pop(index))
 
     def handle_group_message(
-        self, index: int, message: GroupOutput | GroupStatus | BlocksAdopted
+        self, index: int, message: GroupOutput | GroupStatus | BlocksAdopted | TagsStored
     ) -> None:
         group = self.groups[index]
         match message:
@@ -124,6 +124,8 @@ class SessionManager:
                 self.admission.admit_sessions()
                 if labelled_tags:  # A shadow learns of no deletions.
                     self._effects.append(CheckTags(labelled_tags))
+            case TagsStored(tags):
+                self._effects.append(CheckTags(tags))
 
     # The token log
 

@@ -41,6 +41,7 @@ logger = logging.getLogger(__name__)
 
 DETACH_TIMEOUT_S = 1.0  # A session stays loaded this long without a subscriber.
 CACHE_RETENTION_S = 300.0  # For `DeleteSession.keeps_cache`. A takeover erases such KV at once.
+OPENING_TIMEOUT_S = 1.5  # How long a reply waits for the count of tokens loaded from disk.
 QUEUE_FULL = "the session queue is full"
 
 # Reserves the log's space for a new session without I/O, or returns why there is none.
@@ -327,8 +328,10 @@ class SessionTable:
         if position != delivery.swept_position:
             delivery.swept_position, delivery.progressed_at = position, now
             delivery.pause_reason = None  # Each token tells its subscribers so.
-        if session.state is SessionState.OPENING and session not in self._admission.running:
-            self._complete_opening(session)  # Its group's scheduler is gone.
+        if session.state is SessionState.OPENING:
+            has_scheduler = session in self._admission.running
+            if not has_scheduler or now - delivery.progressed_at > OPENING_TIMEOUT_S:
+                self._complete_opening(session)
         if self._is_attached(session.tag):
             delivery.attached_at = now
             if (pause_reason := self._find_pause_reason(session)) != delivery.pause_reason:

@@ -174,7 +174,7 @@ class CommandExecutor:
         core.detach_pool()
         self._storage.detach_pool()
         if not layout:
-            self._storage.directory.blocks.delete_file()
+            self._storage.directory.delete_kv()
         await self._runner.wait_until_idle()
         await self._run_blocking(self._replace_device_pool, layout)
         if layout:

@@ -28,6 +28,7 @@ from splitserve.protocol.worker import (
     SetKvPool,
     Stopping,
     TermRefused,
+    TierCommand,
     WorkerEvent,
     WorkerInfo,
 )
@@ -173,6 +174,7 @@ class WorkerServer:
         if isinstance(message, Report):  # The core does no I/O, so it knows nothing of the disk.
             message.disk_problem = self._storage.problem
             message.disk = self._directory.monitor.get_status()
+            message.has_disk_tier = self._directory.tier.is_enabled
         if connection := self._scheduler or self._control:
             connection.send_message(message)
 
@@ -205,6 +207,8 @@ class WorkerServer:
                 self._apply_membership()
             elif isinstance(message, Scrub):
                 self._scrubber.request_scrub()
+            elif isinstance(message, TierCommand):
+                self._directory.tier.start_command(message, self._send_to_coordinator)
         elif isinstance(message, PeerMessage):
             origin = Origin(envelope.incarnation, envelope.epoch)
             self._dispatch_event(PeerFrame(message, origin))
@@ -243,7 +247,7 @@ class WorkerServer:
         logger.error("this worker serves nothing until it restarts, because %s", defect)
         self._core.set_defect(defect)
         self._storage.detach_pool()
-        self._directory.blocks.delete_file()  # It may hold KV that was computed wrongly.
+        self._directory.delete_kv()  # It may hold KV that was computed wrongly.
 
     def _apply_membership(self) -> None:
         membership = self._core.membership

@@ -1,6 +1,7 @@
 """A worker's weights and KV, in memory and on disk, across the replacements of its KV pool."""
 
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
@@ -18,6 +19,8 @@ from splitserve.worker.layers.assignment import LayerSet
 from splitserve.worker.layers.loader import LayerLoader
 from splitserve.worker.layers.weights import LayerWeights
 from splitserve.worker.lease import ClusterLease
+from splitserve.worker.tier.service import DiskTier, TierPool
+from splitserve.worker.tier.store import ChainStore
 from splitserve.worker.weights.blob_loader import BlobLoader
 from splitserve.worker.weights.blob_store import BlobStore
 from splitserve.worker.weights.buffers import WeightBuffers
@@ -27,18 +30,30 @@ class WorkerDirectory(NamedTuple):
     monitor: DiskMonitor
     blobs: BlobStore
     blocks: BlockStore
+    tier: DiskTier
     lease: ClusterLease
+
+    def delete_kv(self) -> None:
+        self.blocks.delete_file()
+        self.tier.delete_files()
 
 
 def open_directory(
-    path: Path, cache_size: int, *, stores_kv: bool = True, disk_rates_path: Path | None = None
+    path: Path,
+    cache_size: int,
+    *,
+    stores_kv: bool = True,
+    tier_size: int = 0,
+    disk_rates_path: Path | None = None,
 ) -> WorkerDirectory:
     """Raises `UserError` if `path` is unusable."""
     monitor = DiskMonitor(DiskThrottle(disk_rates_path) if disk_rates_path else None)
+    chains = ChainStore(path, tier_size if stores_kv else 0, monitor)
     return WorkerDirectory(
         monitor,
         BlobStore(path, cache_size, DiskReader(monitor)),
         BlockStore(BlockDirectory(path, monitor), is_enabled=stores_kv),
+        DiskTier(chains, ThreadPoolExecutor(1, "disk-tier")),
         ClusterLease(path),
     )
 
@@ -72,8 +87,12 @@ class Storage:
         self.layer_loader = LayerLoader(
             layers, cache, self._device, self._runner, self._weights, *stores
         )
+        read_page, blocks = self.layer_loader.pager.read_full_page, self.directory.blocks
+        pool = TierPool(cache, layers, read_page, lambda: not blocks.writes_idle_pages)
+        self.directory.tier.attach_pool(pool)
 
     def detach_pool(self) -> None:
+        self.directory.tier.detach_pool()
         if self.layer_loader:
             self.layer_loader.close()
             self.layer_loader = None

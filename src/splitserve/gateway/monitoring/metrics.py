@@ -44,6 +44,7 @@ _CLUSTER_DESCRIPTIONS = {
     "reroutes": "Moves of a session to another route.",
     "recomputed_tokens": "Tokens computed again after a reroute.",
     "preemptions": "Sessions paused because KV memory was exhausted.",
+    "loaded_tokens": "Tokens whose KV was loaded from the disk tier.",
     "fenced_frames": "Messages dropped because their worker was fenced.",
     "disputed_tokens": "Tokens on which two copies disagreed.",
 }

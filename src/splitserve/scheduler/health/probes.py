@@ -57,7 +57,8 @@ class ProbeTable:
     ) -> list[SendToWorker]:
         """Return a step for each requested route that has no probe in flight."""
         messages = []
-        while self._requested_routes:
+        # Saves to the disk tier can pin the whole pool for a moment.
+        while self._requested_routes and (running or self._blocks.count_unreferenced_blocks()):
             route, shares_block = self._requested_routes.popitem()
             if not self.has_probe(route):
                 shares_block |= self._blocks.available_count == 0

@@ -7,8 +7,13 @@ from itertools import takewhile
 
 from splitserve.placement.headroom import count_required_blocks
 from splitserve.protocol.scheduler import BlocksAdopted
-from splitserve.protocol.worker import NO_BLOCK, BlockCopy, BlockHeader
-from splitserve.scheduler.kv.identity import GenerationCounter, hash_content, hash_inputs
+from splitserve.protocol.worker import NO_BLOCK, BlockCopy, BlockHeader, KeyedBlock
+from splitserve.scheduler.kv.identity import (
+    GenerationCounter,
+    compute_block_keys,
+    hash_content,
+    hash_inputs,
+)
 from splitserve.scheduler.kv.inventory import KvInventory
 from splitserve.scheduler.kv.prefix_index import PrefixIndex, PrefixMatch
 from splitserve.scheduler.sequence import Block, Sequence
@@ -46,6 +51,7 @@ class BlockManager:
         self._cached: OrderedDict[Block, None] = OrderedDict()
         self._blocks_by_tag: dict[int, list[Block]] = {}
         self._reserved_count = 0
+        self._pinned_chain_count = 0
         self.block_limit = len(inventory.generations)
         self._excess_indices: dict[int, None] = {}  # The free ones from `block_limit` on.
         self._excess_blocks: dict[Block, None] = {}
@@ -53,7 +59,19 @@ class BlockManager:
 
     @property
     def available_count(self) -> int:
-        return max(self._count_unreferenced_blocks() - self._reserved_count, 0)
+        return max(self.count_unreferenced_blocks() - self._reserved_count, 0)
+
+    @property
+    def free_count(self) -> int:
+        """The number of blocks that hold no KV."""
+        return len(self._free_indices)
+
+    @property
+    def has_pins(self) -> bool:
+        return self._pinned_chain_count > 0
+
+    def count_unreferenced_blocks(self) -> int:
+        return len(self._free_indices) + len(self._cached) - len(self.list_idle_excess_blocks())
 
     def set_block_limit(self, limit: int) -> None:
         """Give new sequences only blocks with an index below `limit`."""
@@ -93,7 +111,7 @@ class BlockManager:
         if match.partial_block:
             sources.append(match.partial_block)
         if sources:
-            self._touch_chain(sources[-1])
+            self.touch_chain(sources[-1])
         self._acquire_blocks(shared_blocks)
         sequence.blocks = list(shared_blocks)
         sequence.block_limit = self.block_limit
@@ -128,6 +146,29 @@ class BlockManager:
         self._release_blocks(sequence.blocks)
         self._free_erased_blocks(sequence.blocks[-1])
         sequence.blocks, sequence.reserved_count = [], 0
+
+    def pin_blocks(self, chain: list[Block]) -> None:
+        """Prevent the eviction of `chain`, which starts at a root, until `unpin_blocks`."""
+        self._pinned_chain_count += 1
+        self._acquire_blocks(chain)
+        for block in chain:
+            block.pin_count += 1
+
+    def unpin_blocks(self, chain: list[Block]) -> None:
+        self._pinned_chain_count -= 1
+        for block in chain:
+            block.pin_count -= 1
+        self._release_blocks(chain)
+        self._free_erased_blocks(chain[-1])
+
+    def touch_chain(self, leaf: Block) -> None:
+        chain = leaf.list_chain()
+        self._acquire_blocks(chain)
+        self._release_blocks(chain)
+
+    def compute_keys(self, cache_scope: str, chain: list[Block]) -> list[KeyedBlock]:
+        min_valid = self.generations.min_valid
+        return compute_block_keys(self._model_fingerprint, cache_scope, min_valid, chain)
 
     def list_blocks(self) -> list[Block]:
         return [block for blocks in self._blocks_by_tag.values() for block in blocks]
@@ -180,7 +221,7 @@ class BlockManager:
         # Generations grow with time, so a block was last used when its newest descendant was made.
         for block in adopted:
             if block.child_count == 0:
-                self._touch_chain(block)
+                self.touch_chain(block)
         return orphans
 
     def remove_blocks(self, indices: Iterable[int]) -> list[int]:
@@ -265,9 +306,6 @@ class BlockManager:
             return match.shared_blocks
         return list(takewhile(lambda block: block not in self._excess_blocks, match.shared_blocks))
 
-    def _count_unreferenced_blocks(self) -> int:
-        return len(self._free_indices) + len(self._cached) - len(self.list_idle_excess_blocks())
-
     def _count_required_blocks(self, sequence: Sequence) -> int:
         return count_required_blocks(
             len(sequence.tokens), sequence.max_length, self.headroom_tokens, self._block_size
@@ -281,7 +319,7 @@ class BlockManager:
     def _can_append_block(self, sequence: Sequence) -> bool:
         if sequence.block_limit > self.block_limit and (self._excess_indices or self._cached):
             return True
-        return self._count_unreferenced_blocks() > 0
+        return self.count_unreferenced_blocks() > 0
 
     def _append_block(self, sequence: Sequence) -> None:
         while not self._free_indices and self._cached:
@@ -329,11 +367,6 @@ class BlockManager:
             block.reference_count -= 1
             if block.reference_count == 0:
                 self._cached[block] = None
-
-    def _touch_chain(self, leaf: Block) -> None:
-        chain = leaf.list_chain()
-        self._acquire_blocks(chain)
-        self._release_blocks(chain)
 
     def _free_erased_blocks(self, block: Block | None) -> None:
         while block and block.is_erased and block.child_count == 0 and block in self._cached:

@@ -10,6 +10,7 @@ import msgspec
 from blake3 import blake3
 
 from splitserve.protocol.ids import generate_ids
+from splitserve.protocol.worker import BLOCK_KEY_SIZE, KeyedBlock
 from splitserve.scheduler.sequence import Block, Sequence
 
 CONTENT_DIGEST_SIZE = 16
@@ -30,6 +31,22 @@ def hash_content(inputs_digest: bytes, ancestors: Iterable[Block]) -> bytes:
     """
     digests = [inputs_digest, *(block.header.content_digest for block in ancestors)]
     return blake3(b"".join(digests)).digest(CONTENT_DIGEST_SIZE)
+
+
+def compute_block_keys(
+    model_fingerprint: str, cache_scope: str, min_valid_generation: int, chain: Iterable[Block]
+) -> list[KeyedBlock]:
+    """Name full blocks for the disk tier, by all tokens up to their end. `chain` starts at a root.
+
+    An invalidation raises `min_valid_generation`, so no later key matches KV that may be wrong.
+    """
+    scope = model_fingerprint, cache_scope, min_valid_generation
+    hasher = blake3(msgspec.msgpack.encode(scope))
+    keyed_blocks = []
+    for block in chain:
+        hasher.update(msgspec.msgpack.encode(block.tokens.tobytes()))
+        keyed_blocks.append(KeyedBlock(block.header, hasher.digest(BLOCK_KEY_SIZE)))
+    return keyed_blocks
 
 
 class GenerationCounter:

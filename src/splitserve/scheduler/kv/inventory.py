@@ -77,6 +77,13 @@ class KvInventory:
         counts = lengths[:, 0] + (lengths[:, 1:] * follows_full_blocks).sum(axis=1)
         return dict(zip(self._rows, counts.tolist(), strict=True))
 
+    def count_available_tokens(self, chain: Sequence[Block]) -> int:
+        """Return how many leading tokens of `chain` have KV on some replica of every shard."""
+        counts: dict[int, int] = {}
+        for replica_id, count in self.count_computed_tokens(chain).items():
+            counts[replica_id.shard] = max(counts.get(replica_id.shard, 0), count)
+        return min(counts.values(), default=0)
+
     def plan_drops(self, worker_id: int, next_generation: int) -> list[DropBlocks]:
         """Return the commands that erase what a worker holds and no sequence can use."""
         held = self._held_generations[worker_id]

@@ -140,6 +140,9 @@ class KvRepair:
 
     def _update_targets(self) -> None:
         exempt_blocks = [block.header.block for block in self._blocks.list_idle_excess_blocks()]
+        # Each replica loads these from its own disk.
+        for cursor in self._cursors.list_unrouted_cursors():
+            exempt_blocks += [b.header.block for b in cursor.sequence.blocks if b.is_loading]
         if self._policy.is_mirrored:
             # Mirrored routes drift apart during a long prompt, and each is to compute its own KV.
             exempt_blocks += self._list_prefilling_blocks()

@@ -46,7 +46,8 @@ def _compute_cost(group: GroupView, entry: QueueEntry, block_size: int) -> _Cost
     cached_count = group.affinity.count_cached_blocks(session.tag, entry.prefix_hashes)
     if not group.capacity.can_fit(entry.block_count, cached_count):
         return None
-    missing_count = len(entry.prefix_hashes) - cached_count
+    stored_count = group.affinity.count_stored_blocks(entry.prefix_hashes, cached_count)
+    missing_count = len(entry.prefix_hashes) - cached_count - stored_count
     token_count = group.capacity.session_count * LOAD_COST_TOKENS + missing_count * block_size
     if missing_count > SHORT_PROMPT_BLOCKS:
         token_count += group.prefill_token_count

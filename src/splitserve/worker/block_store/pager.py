@@ -47,6 +47,16 @@ class Pager:
         for layer in range(self.cache.layout.layer_count):
             self._lose_pages(layer, self._pages.list_absent_blocks(layer))
 
+    async def read_full_page(self, layer: int, block: int) -> bytes | None:
+        """Return a page as it is now, if it is full and wholly in memory or wholly in its slot."""
+        pages, block_size = self._pages, self.cache.layout.block_size
+        if pages.absent_lengths[layer, block] == block_size:
+            checksum = int(pages.slot_checksums[layer, block])
+            (data,) = await self._read_slots(layer, [int(pages.slots[layer, block])])
+            return data if xxh3_64_intdigest(data) == checksum else None
+        page = self.cache.read_page(layer, block)
+        return page.data if page and page.token_count == block_size else None
+
     # Whole layers
 
     async def load_layer(self, layer: int) -> None:

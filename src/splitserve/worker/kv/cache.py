@@ -5,7 +5,7 @@ A valid position never changes, and no page changes while a submitted step has i
 
 import logging
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from itertools import groupby
 from typing import NamedTuple
 
@@ -150,6 +150,19 @@ class KvCache:
         for header in payload.headers:
             self.table.assign_header(header)
         self._append_tokens(range(*payload.layers), payload.ranges, payload.data)
+
+    def write_full_pages(self, header: BlockHeader, contents: Mapping[int, bytes]) -> None:
+        """Complete the hosted pages of a block. `contents` has a `Page.data` for each layer."""
+        table, block = self.table, header.block
+        table.assign_header(header)
+        if table.headers.get(block) != header:
+            return
+        extents = np.array([(block, 0, table.block_size)], np.int32)
+        for layer in table.hosted_layers.intersection(contents):
+            if table.pages.valid_lengths[layer, block] < table.block_size:
+                table.pages.clear_pages(layer, block)
+                self._storage.write_kv_page(layer, block, contents[layer], table.block_size)
+                table.extend_blocks(range(layer, layer + 1), extents)
 
     def copy_blocks(self, copies: Iterable[BlockCopy]) -> None:
         table = self.table

@@ -75,6 +75,10 @@ class LayerLoader:
         return next(iter(self._errors.values()), None)
 
     @property
+    def pager(self) -> Pager:
+        return self._pager
+
+    @property
     def is_loaded(self) -> bool:
         return bool(self._layers.hosted) and self._served_loaded.is_set()
 

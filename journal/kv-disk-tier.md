@@ -1,0 +1,47 @@
+# Idle conversations on disk
+
+## Problem
+
+With real KV sizes a pool holds about 20 conversations, and most open ones are idle. A follow-up whose KV had been
+evicted was recomputed. With 120 conversations on `large-kv`, its first token took 138 s at p95.
+
+## Where the KV lives
+
+| Option | Outcome |
+|---|---|
+| More block indices than memory, with the block store as their swap file | Not built. Kernels, reports, repair and shadows all rely on one index meaning one slot, and every inventory would grow tenfold |
+| A second tree of disk blocks in the scheduler | Not built. Shadows would have to follow it and read the tokens of every idle session |
+| Files named by a digest of their tokens, indexed only by the workers (chosen) | A takeover has nothing to recover. The cost is one round trip for a prompt with two or more uncached blocks |
+
+## When to save
+
+| Option | Outcome |
+|---|---|
+| At eviction | Not built. A new session takes all its blocks at once, and would wait for a write of 0.37 s before its own read of 0.19 s (computed from the profile) |
+| After every turn | Not built. It doubles the writes of the main workload, which never reads them |
+| 0.25 s after a turn, if the pool is full and no session continues it (chosen) | Unsaved blocks are pinned only when they are next to be evicted. In the simulation, continuous conversations that fit exactly are never queued |
+
+A chain of which running sessions use three quarters is not saved. A short private suffix of a popular document can
+therefore be recomputed.
+
+## What the simulation found
+
+- A new scheduler saved the adopted rest of a partly evicted chain, and so shortened the stored one. A chain is now
+  never replaced by its own prefix.
+- With the delay of 0.25 s, a preempted session lost most of its blocks before they were saved: 24 tokens came back.
+  It is now saved at once.
+- Pins could hold the whole pool, and a probe step then found no block.
+
+## Measurement
+
+One run had 48 conversations of about 6,300 tokens on `large-kv`, think times of 32 s and a killed worker. No token
+was wrong and no replica lagged because of a load. The first token took 1.13 s at p95, and the worst stall was 0.32 s.
+The host had a load of 70 on 32 cores, so these are not figures for the product.
+
+On a ring of six with 30 conversations, no token was wrong either. The killed worker caused a stall of 4.3 s, and
+the first token took 6.6 s at p95 of 40 follow-ups.
+
+## Not solved
+
+A ring loads a conversation into its backups on disk too, one block per tick, before the session starts. That keeps
+the redundancy, but is slower than on pairs. A loaded block is also written again to the block store.

@@ -1,0 +1,54 @@
+"""Has the workers fill a new sequence's blocks from the disk tier, instead of computing them.
+
+The scheduler keeps no index of the tier. It asks for every long prefix that the pool lacks, so a
+takeover or a replaced disk needs no recovery.
+"""
+
+from collections.abc import Callable
+from functools import partial
+
+from splitserve.protocol.worker import LoadChain
+from splitserve.scheduler.kv.block_manager import BlockManager
+from splitserve.scheduler.kv.inventory import KvInventory
+from splitserve.scheduler.sequence import Sequence
+from splitserve.scheduler.tier.client import TierClient
+
+MIN_LOADED_BLOCKS = 2  # One is often just a new question that crosses the end of a block.
+
+
+class ChainLoader:
+    def __init__(self, blocks: BlockManager, inventory: KvInventory, client: TierClient) -> None:
+        self.running_count = 0
+        self._blocks = blocks
+        self._inventory = inventory
+        self._client = client
+
+    def start_load(
+        self, sequence: Sequence, cached_count: int, handle_end: Callable[[int | None], None]
+    ) -> bool:
+        """Load the full blocks after `cached_count` tokens. Return False if there are too few.
+
+        `handle_end` gets the number of loaded tokens, or None if the sequence has stopped.
+        """
+
+        def finish_load() -> None:
+            self.running_count -= 1
+            for block in chain[start:]:
+                block.is_loading = False
+            if chain[-1] in sequence.blocks:
+                handle_end(max(self._inventory.count_available_tokens(chain) - cached_count, 0))
+            else:
+                handle_end(None)
+
+        block_size = self._inventory.block_size
+        chain = sequence.blocks[: (len(sequence.tokens) - 1) // block_size]
+        start = cached_count // block_size
+        if len(chain) - start < MIN_LOADED_BLOCKS or not self._client.has_workers:
+            return False
+        for block in chain[start:]:
+            block.is_loading = True
+        self.running_count += 1
+        blocks = self._blocks.compute_keys(sequence.cache_scope, chain)[start:]
+        build_command = partial(LoadChain, blocks=blocks)
+        self._client.broadcast_request(build_command, self.running_count, finish_load)
+        return True

@@ -1,0 +1,1 @@
+"""The disk tier: the KV of idle conversations, addressed by its content."""
