@@ -89,3 +89,19 @@ generation per comparison, the check for outdated reports, and the digest of a c
 at one moment of the protocol. The simulation now also crashes writers in the middle of a broadcast,
 rolls a disk back right after its vote, replays old reports, and isolates a node while another has an
 outdated row. The rarest removal, of the generation per comparison, still needs 102 seeds.
+
+## A node's memory
+
+The test of session churn allows each node 8 MiB of growth over 2,000 short sessions. A journal node grew
+by 14.6 MB, on its way to the history's limit of 256 MiB, although the log held 4 MB. Each row adds one change,
+with one run each:
+
+| Change | Growth, MB |
+|---|--:|
+| SQLite's cache at 4 MiB instead of 64. This first guess was wrong | 14.6 |
+| Entries kept encoded, and undo records for 1,000 entries instead of all | 10.6 |
+| The history is no larger than the log, since a full copy is cheaper beyond that | 9.5 |
+| Undo records for 300 entries, and a cache of 2 MiB | 5.6 |
+
+Counting objects, which should have come first, showed 20,000 undo items before the last change. They hold
+deleted values, and a read needs only those of the commits that overlap it.

@@ -129,7 +129,7 @@ class LogFiles:
             PRAGMA secure_delete = ON;
             PRAGMA cell_size_check = ON;
             PRAGMA temp_store = MEMORY;
-            PRAGMA cache_size = -65536;
+            PRAGMA cache_size = -2048;  -- KiB. The operating system caches the file too.
             -- All nodes write the same pages, and must not pause for a checkpoint together.
             PRAGMA wal_autocheckpoint = {random.randrange(500, 1000)};
             """

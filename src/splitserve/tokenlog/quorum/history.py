@@ -1,11 +1,13 @@
 """The recently applied entries, for lagging peers, followers and reads of earlier revisions."""
 
+import math
 from typing import NamedTuple
+
+import msgspec
 
 from splitserve.tokenlog.quorum.database import UndoRecord
 from splitserve.tokenlog.quorum.rows import PAGE_BYTE_COUNT
 from splitserve.tokenlog.quorum.state import (
-    OPERATION_OVERHEAD_BYTES,
     Entry,
     Position,
     estimate_size,
@@ -13,15 +15,14 @@ from splitserve.tokenlog.quorum.state import (
 
 # A peer that was away for longer, such as for more than a reboot, must copy the whole log.
 MAX_AGE_S = 900.0
+MIN_BYTE_COUNT = 2 * 2**20
 MAX_BYTE_COUNT = 256 * 2**20
-MAX_UNDO_ENTRY_COUNT = 3000  # Bounds the work of one read. At least 30 s of commits.
+MAX_UNDO_ENTRY_COUNT = 300  # At least 3 s of commits. A slower read repeats at a later revision.
 
 
 class _Record(NamedTuple):
-    entry: Entry
-    undo: UndoRecord | None  # None for an entry that was applied before a restart.
+    encoded_entry: bytes  # The objects of a small entry take several times as much memory.
     applied_at: float
-    byte_count: int
 
 
 class History:
@@ -29,6 +30,7 @@ class History:
 
     def __init__(self) -> None:
         self._records: dict[int, _Record] = {}  # By revision.
+        self._undo_records: dict[int, UndoRecord] = {}  # Of the latest entries since the start.
         self._start_revision = 0
         self._byte_count = 0
 
@@ -43,33 +45,36 @@ class History:
             self.add_entry(entry, None, now)
 
     def add_entry(self, entry: Entry, undo: UndoRecord | None, now: float) -> None:
+        revision = entry.position.revision
         if not self._records:
-            self._start_revision = entry.position.revision
-        old_items = filter(None, (undo or {}).values())
-        byte_count = estimate_size(entry.operations)
-        byte_count += sum(len(item.value) + OPERATION_OVERHEAD_BYTES for item in old_items)
-        self._records[entry.position.revision] = _Record(entry, undo, now, byte_count)
-        self._byte_count += byte_count
+            self._start_revision = revision
+        record = self._records[revision] = _Record(msgspec.msgpack.encode(entry), now)
+        self._byte_count += len(record.encoded_entry)
+        if undo is not None:
+            self._undo_records[revision] = undo
+        self._undo_records.pop(revision - MAX_UNDO_ENTRY_COUNT, None)
         self.evict_entries(now)
 
-    def evict_entries(self, now: float) -> None:
+    def evict_entries(self, now: float, log_bytes: float = math.inf) -> None:
+        """Drop old entries, also once a copy of the whole log would be smaller than they are."""
+        byte_limit = min(max(log_bytes, MIN_BYTE_COUNT), MAX_BYTE_COUNT)
         while record := self._records.get(self._start_revision):
-            if self._byte_count <= MAX_BYTE_COUNT and now - record.applied_at <= MAX_AGE_S:
+            if self._byte_count <= byte_limit and now - record.applied_at <= MAX_AGE_S:
                 return
-            self._byte_count -= self._records.pop(self._start_revision).byte_count
+            self._remove_entry(self._start_revision)
             self._start_revision += 1
 
     def discard_entries(self, after_revision: int) -> None:
-        while self._records and next(reversed(self._records)) > after_revision:
-            self._byte_count -= self._records.popitem()[1].byte_count
+        while self._records and (revision := next(reversed(self._records))) > after_revision:
+            self._remove_entry(revision)
 
     def get_entries(self, revision: int) -> list[Entry]:
         """Return a page of entries from `revision` on, or none if that one is unavailable."""
         entries: list[Entry] = []
         byte_count = 0
         while byte_count < PAGE_BYTE_COUNT and (record := self._records.get(revision)):
-            entries.append(record.entry)
-            byte_count += record.byte_count
+            entries.append(msgspec.msgpack.decode(record.encoded_entry, type=Entry))
+            byte_count += estimate_size(entries[-1].operations)
             revision += 1
         return entries
 
@@ -79,8 +84,11 @@ class History:
             return None
         merged: UndoRecord = {}
         for later_revision in range(applied_revision, revision, -1):
-            record = self._records.get(later_revision)
-            if record is None or record.undo is None:
+            if later_revision not in self._undo_records:
                 return None
-            merged |= record.undo
+            merged |= self._undo_records[later_revision]
         return merged
+
+    def _remove_entry(self, revision: int) -> None:
+        self._byte_count -= len(self._records.pop(revision).encoded_entry)
+        self._undo_records.pop(revision, None)

@@ -120,7 +120,7 @@ class Replica:
         self._is_backing_off = False
         if now - self._disk_error_at > DISK_ERROR_DURATION_S:
             self._disk_error = ""
-        self._history.evict_entries(now)
+        self._history.evict_entries(now, self.maintenance.used_bytes)
         while self._queries and self._queries[0][0] < now:
             self._queries.popleft()
         if self._recovery and not self._recovery.target:
