@@ -11,12 +11,15 @@ import tempfile
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from splitserve.gateway.sessions.metadata import MessageSpan, ResponseMetadata, SessionMetadata
 from splitserve.membership import cluster_state
 from splitserve.membership.cluster_state import ClusterRecord, WorkerRecord
-from splitserve.placement.layout import Placement
-from splitserve.placement.topology import Slot, Topology
+from splitserve.model.tools.parser import ToolSettings
+from splitserve.placement.layout import Assignment, Placement
+from splitserve.placement.resources import ShardSize
+from splitserve.placement.topology import BackupLayout, Ring, Slot, Topology
 from splitserve.protocol.session import SessionRequest
 from splitserve.tensor.sampling import SamplingParams
 from splitserve.tokenlog import entries, records
@@ -43,6 +46,40 @@ CLUSTER_RECORD = ClusterRecord(
     ],
     eviction_count=3,
     group_modes=["active", "removed"],
+)
+
+_SHARD_SIZE = ShardSize(360, 10)
+RING_RECORD = ClusterRecord(  # Has the fields that version 2 added.
+    model_fingerprint=CLUSTER_RECORD.model_fingerprint,
+    placement=Placement(
+        Topology(2, 2, 1, 4096, ring=Ring(2, session_count=4, backup_layout=BackupLayout.WIDE)),
+        layer_ranges=((0, 1), (1, 2)),
+        required_bytes=(1000, 1000),
+        block_count=64,
+        shard_sizes=(_SHARD_SIZE, _SHARD_SIZE),
+        tail_block_count=5,
+    ),
+    workers=[
+        replace(
+            CLUSTER_RECORD.workers[0],
+            incarnation=2**63 - 1,
+            join_epoch=2,
+            configured_addresses=["192.0.2.1:50052", "192.0.2.3:50052"],
+            fallback_address="192.0.2.3:50052",
+            failure_domain="rack-1",
+        ),
+        CLUSTER_RECORD.workers[1],
+    ],
+    group_modes=["active"],
+    min_generations={0: 2**41},
+    defects={7: "its output differed from a recomputation"},
+    layouts={
+        0: {
+            0: Assignment((0,), _SHARD_SIZE, backups=(1,), promoted=(1,), speed=1.5),
+            1: Assignment((1,), _SHARD_SIZE, retiring=(0,)),
+        }
+    },
+    ring_size=2,
 )
 
 METADATA = SessionMetadata(
@@ -101,6 +138,32 @@ CANCELLED_SESSION = StoredSession(
     3, _create_request("cancelled", [1], SamplingParams(temperature=0.0)), 0, [], "cancelled"
 )
 SESSIONS = [RUNNING_SESSION, FINISHED_SESSION, CANCELLED_SESSION]
+
+_TOOL_METADATA = replace(
+    METADATA,
+    response=replace(
+        METADATA.response,
+        messages=[MessageSpan("tool", "", other_fields={"tool_call_id": "call_0"})],
+        echoed_fields=b'{"tool_choice":"required"}',
+    ),
+    store=False,
+    prompt_count=2,
+    tools=ToolSettings("qwen2.5", ("find_case",), is_parallel=False),
+)
+FAILED_SESSION = StoredSession(  # Has the fields that version 2 added.
+    tag=5,
+    request=replace(
+        _create_request("failed", [1], SamplingParams(repetition_window=64, grammar='start: "a"')),
+        metadata=msgspec.msgpack.encode(_TOOL_METADATA),
+        team="litigation",
+        user="user-1",
+    ),
+    cached_token_count=0,
+    token_ids=[],
+    finish_reason="error",
+)
+# By the version of the sample.
+CONTENTS = {1: (CLUSTER_RECORD, SESSIONS), 2: (RING_RECORD, [*SESSIONS, FAILED_SESSION])}
 DELETED_SESSION = StoredSession(4, _create_request("deleted", [6], SamplingParams()), 0, [5], None)
 
 
@@ -136,15 +199,17 @@ def _exclude_reserve(item):
 
 
 async def _commit_contents(coordinator):
-    state = cluster_state.encode_cluster_record(CLUSTER_RECORD)
+    record, sessions = CONTENTS[records.FORMAT_VERSION]
+    state = cluster_state.encode_cluster_record(record)
     await coordinator.commit_entries(
         entries.EpochAdvanced(coordinator.leadership.epoch + 1, state),
         *(
             entries.SessionOpened(session.tag, session.request, session.cached_token_count)
-            for session in (*SESSIONS, DELETED_SESSION)
+            for session in (*sessions, DELETED_SESSION)
         ),
         _create_tokens_entry(RUNNING_SESSION, 0, 3),
         entries.SessionFinished(CANCELLED_SESSION.tag, "cancelled"),
+        entries.SessionFinished(FAILED_SESSION.tag, "error"),
     )
     await coordinator.wait_for_key_counts(batch=0)  # A checkpoint has turned them into segments.
     await coordinator.commit_entries(_create_tokens_entry(DELETED_SESSION, 0, 1))

@@ -47,15 +47,16 @@ def directory(tmp_path, archive):
     + [(path, StoreKind.ETCD) for path in sorted(SAMPLE_DIRECTORY.glob("log-v1.*"))],
     ids=lambda value: value.name.lower(),
 )
-async def test_backup_restores_every_record(directory, store_kind):
-    expected = {session.request.session_id: session for session in log_sample.SESSIONS}
+async def test_backup_restores_every_record(archive, directory, store_kind):
+    expected_record, expected_sessions = log_sample.CONTENTS[int(archive.name.split(".")[1])]
+    expected = {session.request.session_id: session for session in expected_sessions}
     async with (
         log_sample.start_log_node(directory, "--force-new-cluster", store_kind) as store,
         run_coordinator(store, retention_s=math.inf) as coordinator,
     ):
         assert coordinator.leadership.epoch == 3
         record = decode_cluster_record(coordinator.leadership.cluster_state)
-        assert record == log_sample.CLUSTER_RECORD
+        assert record == expected_record
         sessions = await coordinator.log.load_sessions([*expected, "deleted"])
         for session in sessions.values():  # Older samples lack later optional metadata fields.
             metadata = msgspec.msgpack.encode(get_metadata(session.request))

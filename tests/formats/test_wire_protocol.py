@@ -10,7 +10,7 @@ from splitserve.protocol.peer import ToWorker
 from splitserve.protocol.worker import FromWorker, Hello
 from splitserve.rpc.connection import RepliesOnly
 from splitserve.rpc.endpoint import Endpoint
-from splitserve.rpc.frame import PROTOCOL_VERSION, FrameDecoder
+from splitserve.rpc.frame import PROTOCOL_VERSION, FrameDecoder, ProtocolError
 from splitserve.rpc.tls import create_credentials
 from tests.formats.contents import ENVELOPES, SAMPLE_DIRECTORY
 from tests.system.harness import get_faulty_program
@@ -26,11 +26,20 @@ def start_worker_of_other_release(*arguments):
             process.kill()
 
 
-def test_sample_frames_decode():
-    data, decoder = (SAMPLE_DIRECTORY / "frames-v1").read_bytes(), FrameDecoder(ToWorker)
+def decode_sample(name):
+    data, decoder = (SAMPLE_DIRECTORY / name).read_bytes(), FrameDecoder(ToWorker)
     decoder.get_buffer()[: len(data)] = data
     decoder.commit_bytes(len(data))
-    assert list(iter(decoder.decode_frame, None)) == ENVELOPES
+    return list(iter(decoder.decode_frame, None))
+
+
+def test_sample_frames_decode():
+    assert decode_sample("frames-v2") == ENVELOPES
+
+
+def test_frames_of_version_1_are_refused():
+    with pytest.raises(ProtocolError, match="the peer sent version 1"):
+        decode_sample("frames-v1")
 
 
 @pytest.mark.parametrize("has_tls", [False, True])

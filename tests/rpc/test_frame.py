@@ -106,7 +106,7 @@ def test_mutated_body_with_valid_checksums_raises_only_protocol_errors():
         (b"SSH-2.0-OpenSSH\r\n", "not a splitserve node"),
         (b"HTTP/1.1 400 Bad Request\r\n" * 4, "not a splitserve node"),
         (b"\x16\x03\x01" + bytes(100), "the peer uses TLS"),
-        (frame.MAGIC + b"\x09", "the peer sent version 9, this node uses version 1"),
+        (frame.MAGIC + b"\x09", "the peer sent version 9, this node uses version 2"),
         (encode_frame(7, 0, 0, 0, b""), "unknown frame kind 7"),
         (encode_frame(0, 0, 0, 0, b""), "undecodable message"),
         (encode_frame(0, 0, 0, 0, b"\x05"), "Expected `str`, got `int`"),

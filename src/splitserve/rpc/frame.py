@@ -20,7 +20,7 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 MAGIC = b"\xf5S"  # 0xF5 is invalid in UTF-8, so no text protocol starts with it.
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 PREAMBLE = MAGIC + bytes([PROTOCOL_VERSION])  # Every version keeps this layout.
 MAX_BODY_SIZE = 64 * 2**20
 
