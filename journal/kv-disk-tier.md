@@ -39,7 +39,8 @@ was wrong and no replica lagged because of a load. The first token took 1.13 s a
 The host had a load of 70 on 32 cores, so these are not figures for the product.
 
 On a ring of six with 30 conversations, no token was wrong either. The killed worker caused a stall of 4.3 s, and
-the first token took 6.6 s at p95 of 40 follow-ups.
+the first token took 6.6 s at p95 of 40 follow-ups. In that run, a load shared the disk with the promotion of
+backups, and could time out during it. It now waits for the promotion, and so does its timeout. That was not measured.
 
 ## Not solved
 

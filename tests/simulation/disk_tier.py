@@ -5,7 +5,7 @@ from concurrent.futures import Executor, Future
 
 from splitserve.placement.planner import plan_layouts
 from splitserve.placement.resources import WorkerSpec
-from splitserve.protocol.worker import Report, TierCommand
+from splitserve.protocol.worker import Report, Residency, TierCommand
 from splitserve.worker.disk.monitor import DiskMonitor
 from splitserve.worker.tier.service import DiskTier, TierPool
 from splitserve.worker.tier.store import TIER_DIRECTORY, ChainStore
@@ -80,10 +80,14 @@ class TierWorkerMixin:
             page = cache.read_page(layer, block)
             return page.data if page and page.token_count == cache.layout.block_size else None
 
+        def is_disk_busy():
+            layers = self.core.layers
+            return Residency.LOADING in [layers.residency[i] for i in layers.assignment.served]
+
         self._tier.detach_pool()
         super().attach_pool(handle)
         cache = self.core.replica.cache
-        self._tier.attach_pool(TierPool(cache, self.core.layers, read_full_page, lambda: False))
+        self._tier.attach_pool(TierPool(cache, self.core.layers, read_full_page, is_disk_busy))
 
     def dispatch_event(self, event):
         super().dispatch_event(event)

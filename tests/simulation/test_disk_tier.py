@@ -70,6 +70,15 @@ def test_conversation_that_was_only_in_memory_at_a_takeover_is_saved(world, gate
     assert count_cached_tokens(gateway, turn) == STORED_COUNT
 
 
+@pytest.mark.parametrize("world", ["ring"], indirect=True)
+def test_load_outlasts_a_slow_promotion_of_backups(world, gateway, turns):
+    world.layer_load_s = 2
+    world.kill_worker(0, downtime_s=1000)
+    world.engine.run_for(0.5)
+    count_cached_tokens(gateway, turns[0])
+    assert world.sum_counter("loaded_tokens") == STORED_COUNT
+
+
 def test_another_tenant_loads_nothing(gateway, turns):
     assert count_cached_tokens(gateway, turns[0], tenant="other") == 0
 

@@ -191,8 +191,7 @@ class SchedulerCore:
         self._monitor_progress()
         self._probe_lanes()
         if self._tier_timer.restart_if_due():
-            self._tier.handle_tick()
-            self._saver.start_saves()
+            self._advance_tier()
         if self.kv.is_recovering:
             self._try_finish_recovery()
         elif self._scan_timer.restart_if_due():
@@ -210,6 +209,12 @@ class SchedulerCore:
             self._reported_versions = versions
             status = self._status.build_status(self._membership_version, self.outage, self.counters)
             self._send_to_coordinator(status)
+
+    def _advance_tier(self) -> None:
+        if not any(self.cursors.router.preferred_routes):  # The disks may be loading layers.
+            self._tier.extend_deadlines(TIER_INTERVAL_S)
+        self._tier.handle_tick()
+        self._saver.start_saves()
 
     def _try_finish_recovery(self) -> None:
         if recovered := self.kv.try_finish_recovery(self._clock.now, has_route=not self.outage):

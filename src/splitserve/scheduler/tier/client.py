@@ -75,6 +75,10 @@ class TierClient:
         deadline = now + queue_length * TRANSFER_TIMEOUT_S
         self._requests[command.request_id] = _Request(awaited_ids, deadline, handle_end)
 
+    def extend_deadlines(self, duration_s: float) -> None:
+        for request in self._requests.values():
+            request.deadline += duration_s
+
     def erase_tags(self, tags: list[int]) -> None:
         for tier in self._tiers.values():
             tier.unerased_tags += tags

@@ -106,8 +106,7 @@ class DiskTier:
             for block, layers in zip(command.blocks, stored_layers, strict=True):
                 if pool.cache.table.hosted_layers.issubset(layers):
                     continue
-                while pool.is_disk_busy():
-                    await asyncio.sleep(TICK_INTERVAL_S)
+                await _wait_for_disk(pool)
                 pages = await _read_pages(pool, block)
                 if pages.keys() - layers:
                     await self._run_blocking(partial(self._store.write_block, block.key, pages))
@@ -119,6 +118,7 @@ class DiskTier:
         batch_size = max(READ_BATCH_BYTES // block_bytes, 1)
         async with self._load_lock:
             for start in range(0, len(blocks), batch_size):
+                await _wait_for_disk(pool)
                 keys = [block.key for block in blocks[start : start + batch_size]]
                 contents = await self._run_blocking(partial(self._store.read_blocks, keys))
                 for index, pages in enumerate(contents, start):
@@ -136,6 +136,12 @@ class DiskTier:
             self._store.discard_index()
             self._store.monitor.record_problem(f"the KV disk tier has failed: {error.strerror}")
             raise
+
+
+async def _wait_for_disk(pool: TierPool) -> None:
+    """An urgent load of layers goes first, because every stream of the group waits for it."""
+    while pool.is_disk_busy():
+        await asyncio.sleep(TICK_INTERVAL_S)
 
 
 async def _read_pages(pool: TierPool, block: KeyedBlock) -> Pages:
