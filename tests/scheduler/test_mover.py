@@ -19,6 +19,7 @@ class Ring:
         self.levels = [Availability.AVAILABLE] * len(workers)
         self.loaded = [set() for _ in workers]
         self.empty_ids = set()  # Workers without KV.
+        self.lagging_ids = set()  # Workers that lack a little of their KV.
         self._progress = [{} for _ in workers]
         self.run_until_settled()
         self.home_route = self.mover.route
@@ -67,10 +68,11 @@ class Ring:
     def _build_view(self, index):
         assignment, limit = self.layout[index], self.workers[index].memory_limit
         hosted = frozenset(assignment.shards)
-        synced = frozenset() if index in self.empty_ids else hosted
+        usable = frozenset() if index in self.empty_ids else hosted
+        synced = frozenset() if index in self.lagging_ids else usable
         loaded = frozenset(self.loaded[index])
         return WorkerView(
-            assignment, limit, self.levels[index], hosted, synced, synced, loaded, assignment.speed
+            assignment, limit, self.levels[index], hosted, usable, synced, loaded, assignment.speed
         )
 
 
@@ -118,6 +120,17 @@ def test_new_scheduler_continues_a_failover():
     ring.run_for(1.5)
     ring.mover = ShardMover(ring.placement, ring.clock)
     assert 1.5 + ring.run_until_settled() <= ring.estimate_stall_s()
+
+
+def test_brief_lags_do_not_prolong_the_restart_of_all_workers():
+    ring = Ring(*place_roverlake(7))
+    ring.loaded = [set() for _ in ring.workers]
+    load_s = ring.run_until_settled()
+    ring.loaded = [set() for _ in ring.workers]
+    for lagging_ids in [set(), *({index} for index in range(7))]:
+        ring.lagging_ids = lagging_ids
+        ring.run_for(load_s / 8 + TICK_S)
+    assert ring.mover.route is not None
 
 
 def test_worker_that_restarts_without_kv_does_not_end_the_failover():

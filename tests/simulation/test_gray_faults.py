@@ -71,26 +71,48 @@ def test_healthy_cluster_repeats_and_reroutes_nothing(session_count):
 
 
 @pytest.mark.parametrize(
-    ("fault", "worker_id", "settling_s"),
-    [
-        ("slow:3", 3, SETTLING_S),
-        ("slow:3", 7, SETTLING_S),
-        ("delay:20:50", 3, SETTLING_S),
-        ("slow:10", 0, 8),  # Each layer move waits for the slow steps of the previous route.
-    ],
+    ("fault", "worker_id"), [("slow:3", 3), ("slow:3", 7), ("delay:20:50", 3), ("slow:10", 0)]
 )
-def test_ring_moves_layers_off_a_degraded_worker_until_it_recovers(fault, worker_id, settling_s):
+def test_ring_moves_layers_off_a_degraded_worker_until_it_recovers(fault, worker_id):
     world = TimedRingWorld(Ring(8, PROFILE.session_count, BackupLayout.MIXED))
     world.wait_until_healthy()
     world.clients = [users := Users(world, session_count=6)]
     world.engine.run_for(WARM_UP_S)
     healthy_rate, healthy_route = users.measure_load(1).min_rate, world.get_mover().route
     inject_gray_fault(world, worker_id, fault)
-    world.engine.run_for(settling_s)
+    world.engine.run_for(SETTLING_S)
     assert users.measure_load(MEASUREMENT_S).min_rate > 0.9 * healthy_rate
     assert f"worker-{worker_id} " in world.get_status().reason
     heal_gray_faults(world)
     world.wait_until(lambda: world.get_mover().route == healthy_route, "layers stay away", 30)
+
+
+@pytest.mark.parametrize(("fault", "stage_overhead_s"), [("slow:3", 0.004), ("slow:10", 0.001)])
+def test_briefly_slow_worker_gets_its_layers_back_despite_a_fixed_cost(fault, stage_overhead_s):
+    world = TimedRingWorld(Ring(8, PROFILE.session_count, BackupLayout.MIXED))
+    for worker in world.workers:
+        worker.stage_overhead_s = stage_overhead_s
+    world.wait_until_healthy()
+    world.clients = [Users(world, session_count=6)]
+    world.engine.run_for(WARM_UP_S)
+    healthy_route = world.get_mover().route
+    inject_gray_fault(world, 3, fault)
+    world.engine.run_for(3)
+    assert world.get_mover().route != healthy_route
+    heal_gray_faults(world)
+    world.wait_until(lambda: world.get_status().state == "healthy", "it stays slow", 15)
+    assert world.get_mover().route == healthy_route
+
+
+def test_small_network_delay_moves_no_layers():
+    world = TimedRingWorld(Ring(7, PROFILE.session_count, BackupLayout.MIXED))
+    world.wait_until_healthy()
+    world.clients = [Users(world, session_count=6)]
+    world.engine.run_for(WARM_UP_S)
+    healthy_route = world.get_mover().route
+    inject_gray_fault(world, 4, "delay:6")
+    world.engine.run_for(SETTLING_S)
+    assert world.get_mover().route == healthy_route
 
 
 def test_fixed_cost_of_a_short_stage_is_no_slow_device():

@@ -87,6 +87,38 @@ def test_short_pause_costs_no_more_than_waiting(pause_s):
     assert world.take_max_gap() < pause_s + 1.5 * round_s
 
 
+def test_recurring_short_pauses_change_neither_the_route_nor_the_state():
+    world = start_world()
+    route = world.get_mover().route
+    for _ in range(3):  # The scheduler sees only the part of a pause that follows a poll.
+        world.workers[0].pause_for(0.2)
+        world.engine.run_for(3.03)
+    for worker in world.workers * 2:
+        worker.pause_for(0.2)
+        for _ in range(150):
+            world.engine.run_for(0.01)
+            assert (world.get_mover().route, world.get_status().reason) == (route, None)
+
+
+def test_short_pause_after_a_reboot_is_no_repeated_failure():
+    world = start_world()
+    crash_worker(world, 2, downtime_s=4)
+    world.engine.run_for(4.5)
+    world.wait_until_healthy()
+    route = world.get_mover().route
+    world.workers[2].pause_for(0.25)
+    world.engine.run_for(2)
+    assert world.get_mover().route == route
+
+
+def test_worker_with_continual_short_pauses_is_avoided():
+    world = start_world()
+    for _ in range(20):
+        world.workers[2].pause_for(0.25)
+        world.engine.run_for(0.5)
+    assert set(world.get_mover().route) == {0, 1, 3, 4}
+
+
 def test_flapping_worker_stays_off_the_route():
     world = start_world()
     stalls_s = []

@@ -70,7 +70,8 @@ class StatusBuilder:
             if worker.disk_problem:
                 degradations.append(f"on {worker.name}, {worker.disk_problem}")
         for link, state in self.detector.find_unhealthy_links().items():
-            degradations.append(f"{self.describe_link(link)} {state.reason}")
+            if not (self.ring and state.is_transient):
+                degradations.append(f"{self.describe_link(link)} {state.reason}")
         return degradations + (self._list_ring_degradations(self.ring) if self.ring else [])
 
     def _list_ring_degradations(self, ring: RingController) -> list[str]:
@@ -106,6 +107,9 @@ class StatusBuilder:
         status.is_in_sync = all(map(self.replicas.can_take_over, replicas))
         status.is_used = self.cursors.is_worker_used(worker_id)
         if self.ring:
+            # A ring does not route around a suspect, and reports a failover once that starts.
+            if is_live and self.detector.get_health_state(worker_id).is_transient:
+                status.is_in_sync = all(item.has_weights and item.is_in_sync for item in replicas)
             status.is_in_sync &= self.ring.is_prepared(worker_id)
             status.is_used |= self.ring.mover.needs_worker(worker_id)
         if status.health == Health.DOWN:

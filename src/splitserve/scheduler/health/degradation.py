@@ -97,8 +97,11 @@ class DegradationMonitor:
         return any(worker_ids == (worker_id,) for _, worker_ids in self.list_avoided())
 
     def is_network_avoided(self, worker_id: int) -> bool:
-        """Return whether all of the worker's traffic is avoided, or a link that it sends on."""
-        avoided = self.list_avoided()
+        """Return whether a ring avoids all of the worker's traffic, or a link that it sends on.
+
+        That moves all of its layers, so only a severe delay counts.
+        """
+        avoided = [item for item in self.list_avoided() if self.degradations[item].is_severe]
         return any(kind is not Component.DEVICE and ids[0] == worker_id for kind, ids in avoided)
 
     def get_slowdown(self, worker_id: int) -> float:
@@ -203,7 +206,7 @@ class DegradationMonitor:
             degradation.excess = excess
         elif is_held_down:
             return
-        elif excess.median_s < threshold_s / 2:
+        elif excess.median_s < threshold_s / 2 or _has_short_stage_recovered(degradation, excess):
             self._end_degradation(subject)
         elif excess.median_s < known_s / 2:
             degradation.excess = excess
@@ -225,6 +228,16 @@ class DegradationMonitor:
 
     def _count_windows_since(self, start: float) -> float:
         return (self._clock.now - start) / self._window_s
+
+
+def _has_short_stage_recovered(degradation: Degradation, excess: Excess) -> bool:
+    """Return whether a device has become faster, and a fixed cost can explain its `excess`.
+
+    A slow worker of a ring has few layers, so its time per layer stays high after it recovers.
+    """
+    duration_s = excess.reference_s + excess.median_s
+    is_faster = MIN_SLOWDOWN * duration_s < degradation.slowdown * excess.reference_s
+    return degradation.component is Component.DEVICE and is_faster and excess.lower_s <= 0
 
 
 def _compute_threshold(component: Component, excess: Excess, latency_s: float) -> float:

@@ -29,6 +29,8 @@ class HealthState:
     reason: str = ""
     _hold_down_s: float = MIN_HOLD_DOWN_S
     _hold_down_ends_at: float = -math.inf
+    _suspected_at: float = -math.inf
+    is_transient: bool = False  # It is suspect for one brief symptom, which may be jitter.
 
     def update_health(self, now: float, evidence: Health, reason: str) -> bool:
         """Return whether the health changed."""
@@ -38,12 +40,15 @@ class HealthState:
                 is_flapping = now - self._hold_down_ends_at < FLAP_WINDOW_S
                 longer_s = min(HOLD_DOWN_GROWTH * self._hold_down_s, MAX_HOLD_DOWN_S)
                 self._hold_down_s = longer_s if is_flapping else MIN_HOLD_DOWN_S
+                self.is_transient, self._suspected_at = not is_flapping, now
+            is_brief = now - self._suspected_at < MIN_HOLD_DOWN_S
+            self.is_transient &= is_brief and evidence == Health.SUSPECT
             self.health, self.reason = evidence, reason
             self._hold_down_ends_at = now + self._hold_down_s
         elif now < self._hold_down_ends_at:
             self.health = Health.SUSPECT
         else:
-            self.health, self.reason = Health.HEALTHY, ""
+            self.health, self.reason, self.is_transient = Health.HEALTHY, "", False
         return self.health != previous
 
 

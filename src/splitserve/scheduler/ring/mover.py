@@ -132,15 +132,15 @@ class ShardMover:
     def _list_offers(self) -> Iterator[_Offers]:
         """Yield the replicas that a route may use, from the strictest choice to the last resort."""
         views = self._views
-        synced = {
-            worker_id: view.synced | view.usable.intersection(list_shards(self._owners, worker_id))
-            for worker_id, view in views.items()
-        }
+        # A small lag costs less than a shard's move, or than a change of the failover's loads.
+        routes = [self._owners, self._target or ()] if self.is_promoting else [self._owners]
+        assigned = {i: {s for route in routes for s in list_shards(route, i)} for i in views}
+        synced = {i: view.synced | (view.usable & assigned[i]) for i, view in views.items()}
         # A worker that returns catches up on all of its shards first, while its link is idle.
         restored = {
             worker_id: shards
             for worker_id, shards in synced.items()
-            if worker_id in self._owners or shards.issuperset(views[worker_id].assignment.shards)
+            if assigned[worker_id] or shards.issuperset(views[worker_id].assignment.shards)
         }
         usable = {worker_id: view.usable for worker_id, view in views.items()}
         hosted = {worker_id: view.hosted for worker_id, view in views.items()}
@@ -167,9 +167,15 @@ class ShardMover:
             return
         offers = next(filter(self._has_route, candidates), {})
         # A new target could discard partly loaded shards, so only a relevant change causes one.
-        if offers != self._offers or any(limits.get(i) != self._limits.get(i) for i in offers):
+        has_new_limits = any(limits.get(i) != self._limits.get(i) for i in offers)
+        if has_new_limits or not self._can_keep_target(offers):
             self._target, self._detour_count = None, 0
         self._candidates, self._limits, self._offers = candidates, limits, offers
+
+    def _can_keep_target(self, offers: _Offers) -> bool:
+        if self._target and self.is_promoting and offers.keys() == self._offers.keys():
+            return self._create_planner(offers).can_run(self._target)
+        return offers == self._offers
 
     def _has_route(self, offers: _Offers) -> bool:
         planner = self._create_planner(offers)
