@@ -30,7 +30,7 @@ A record of version 1 has no history, so a flag that differs from it is a fallba
 A permanent owner on the worker's disk would need an operator's step after a change of `cluster-name` or
 the loss of the log. A lease in memory would not cover a reboot. So the lease lasts 15 s, and starts again
 with the process, from a stored id. The cost is 15 s at each change of name. It does not protect a cluster
-that has no active coordinator for longer, nor a worker with an empty directory. In the reproduction, the
+that has no active coordinator for longer, nor a worker with an empty directory. In a run with two clusters, the
 first cluster kept its workers through 4 of 4 takeovers, with 1,599 tokens and none wrong.
 
 ## Less memory

@@ -4,7 +4,7 @@
 
 A new coordinator adopted blocks by their tag, which is a counter seeded by the term. After
 `--force-new-cluster` from a directory that had missed a takeover, the term repeated, and so did the
-tags. In the reproduction, 4 of 4 answers were wrong, and one key's answer contained another key's prompt.
+tags. When we reproduced that, 4 of 4 answers were wrong, and one key's answer contained another key's prompt.
 
 A review found three related faults. A takeover forgot that KV had been invalidated. `verify` repeated a
 dispute of two against one without end. A drop reset a block to generation 0, so a late frame restored it.

@@ -74,7 +74,7 @@ def run_bench(
     ] = None,
     concurrent_faults: Annotated[int, Option(min=1, help="Limit on overlapping faults.")] = 1,
     exceed_redundancy: Annotated[
-        bool, Option("--exceed-redundancy", help="Let some faults hit all copies at once.")
+        bool, Option("--exceed-redundancy", help="Let some faults hit all replicas at once.")
     ] = False,
     fault_command: Annotated[
         str | None, Option(help="With --url: a command with {action} {node} {peer} {duration}.")

@@ -48,7 +48,7 @@ def drain_worker(
     admin_key: AdminKeyOption = None,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
-    """Move a worker's sessions to other copies, and wait until it can be stopped."""
+    """Move a worker's sessions to other replicas, and wait until it can be stopped."""
     with open_client(url, directory, admin_key) as client:
         client.change_worker("drain", name)
         _wait_for_state(client, name, "drained", timeout_s)

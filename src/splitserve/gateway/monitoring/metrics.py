@@ -46,7 +46,7 @@ _CLUSTER_DESCRIPTIONS = {
     "preemptions": "Sessions paused because KV memory was exhausted.",
     "loaded_tokens": "Tokens whose KV was loaded from the disk tier.",
     "fenced_frames": "Messages dropped because their worker was fenced.",
-    "disputed_tokens": "Tokens on which two copies disagreed.",
+    "disputed_tokens": "Tokens on which two replicas disagreed.",
 }
 
 
