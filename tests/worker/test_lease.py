@@ -24,11 +24,26 @@ def test_lease_excludes_other_clusters_until_it_expires(tmp_path, has_restarted)
     lease.check_cluster("second", 100 + LEASE_DURATION_S)
 
 
+def store_lease(directory, cluster_id):
+    lease = ClusterLease(directory)
+    lease.grant_to(cluster_id)
+    lease.store_holder()
+
+
+def test_damaged_lease_file_does_not_exclude_its_cluster(tmp_path):
+    store_lease(tmp_path, "owner")
+    data = (tmp_path / LEASE_FILE).read_bytes()
+    for index, byte in enumerate(data):
+        for suffix in (b"", *(bytes([byte ^ bit]) + data[index + 1 :] for bit in (1, 128))):
+            (tmp_path / LEASE_FILE).write_bytes(data[:index] + suffix)
+            assert ClusterLease(tmp_path).is_held_by("")
+
+
 async def test_worker_refuses_another_cluster_during_a_takeover(start_worker, tmp_path, caplog):
     caplog.set_level("INFO")
-    client, path = await start_worker(tmp_path), tmp_path / LEASE_FILE
+    client = await start_worker(tmp_path)
     await client.set_kv_pool("pool", LAYOUT)
-    await wait_until(lambda: path.exists() and path.read_text() == "cluster")
+    await wait_until(lambda: ClusterLease(tmp_path).is_held_by("cluster"))
     client.connection.close()
     await wait_until(lambda: "lost the coordinator" in caplog.text)
     successor = await WorkerClient(client.address).connect()
@@ -38,6 +53,6 @@ async def test_worker_refuses_another_cluster_during_a_takeover(start_worker, tm
 
 
 async def test_restarted_worker_waits_for_its_own_cluster(start_worker, tmp_path):
-    (tmp_path / LEASE_FILE).write_text("owner")
+    store_lease(tmp_path, "owner")
     with pytest.raises(RemoteError, match="in use by cluster 'owner'"):
         await start_worker(tmp_path)

@@ -8,11 +8,13 @@ import logging
 import math
 from pathlib import Path
 
+from xxhash import xxh3_64_hexdigest
+
 from splitserve.worker.interface import CommandError
 
 logger = logging.getLogger(__name__)
 
-LEASE_FILE = "lease-v1"  # The cluster's id. The name carries the format version.
+LEASE_FILE = "lease-v1"  # The cluster's id and its checksum. The name carries the format version.
 # Outlasts a takeover and a restart of both coordinators. A renamed cluster waits this long.
 LEASE_DURATION_S = 15.0
 
@@ -24,9 +26,11 @@ class ClusterLease:
         self._path = directory / LEASE_FILE
         self._expires_at = -math.inf
         try:
-            self._cluster_id = self._path.read_text(errors="replace")
+            text = self._path.read_text(errors="replace")
         except OSError:
-            self._cluster_id = ""
+            text = ""
+        cluster_id = text.rpartition(" ")[0]
+        self._cluster_id = cluster_id if text == _append_checksum(cluster_id) else ""
 
     def check_cluster(self, cluster_id: str, now: float) -> None:
         """Raise `CommandError` if a cluster other than `cluster_id` holds the lease."""
@@ -48,9 +52,13 @@ class ClusterLease:
         return previous != cluster_id
 
     def store_holder(self) -> None:
-        """Write the holder's id, which blocks. A lost or damaged file costs at most one lease."""
+        """Write the holder's id, which blocks. A lost or damaged file reserves nothing."""
         try:
             self._path.touch(mode=0o600)
-            self._path.write_text(self._cluster_id)
+            self._path.write_text(_append_checksum(self._cluster_id))
         except OSError as error:
             logger.warning("cannot write %s: %s", self._path, error.strerror)
+
+
+def _append_checksum(cluster_id: str) -> str:
+    return f"{cluster_id} {xxh3_64_hexdigest(cluster_id.encode())}"
