@@ -73,13 +73,13 @@ class Cluster:
         self.membership = Membership(record, self.stored_epoch, Settings(), self.clock)
         self.effects = []  # All of this term.
         self._addresses, self._connections, self._roles = {}, {}, {}  # By worker id.
-        self._change_counts = {}
+        self._membership_versions = {}
         self._commits = []
 
     def run_for(self, duration_s):
         for _ in range(round(duration_s / TICK_S)):
             self.clock.now += TICK_S
-            idle_groups = [] if self.is_generating else list(self._change_counts)
+            idle_groups = [] if self.is_generating else list(self._membership_versions)
             self.send_event(events.ReconcileDue(idle_groups))
             self._update_connections()
             if self.are_schedulers_reporting:
@@ -131,11 +131,11 @@ class Cluster:
                 if self._connections[worker_id].can_load:
                     yield events.WeightsReady(worker_id)
             case effects.AddGroup(index):
-                self._change_counts[index] = 0
+                self._membership_versions[index] = 0
             case effects.RemoveGroup(index):
-                del self._change_counts[index]
+                del self._membership_versions[index]
             case effects.SendToScheduler(index, UpdateMember() | RemoveMember() as change):
-                self._change_counts[index] += 1
+                self._membership_versions[index] += 1
                 self._roles[change.worker_id] = change
             case effects.CommitEpoch():
                 self._commits.append(effect)
@@ -155,9 +155,9 @@ class Cluster:
 
     def _send_reports(self):
         statuses = {i: self._describe_replica(i) for i in self._roles}
-        for index, change_count in list(self._change_counts.items()):
+        for index, membership_version in list(self._membership_versions.items()):
             self.send_event(
-                events.GroupReported(index, GroupStatus(change_count, members=statuses))
+                events.GroupReported(index, GroupStatus(membership_version, members=statuses))
             )
 
     def _describe_replica(self, worker_id):

@@ -11,7 +11,7 @@ from splitserve.membership.group import Group
 class _Proposal(NamedTuple):
     commit: CommitEpoch
     fenced_group: Group | None
-    change_count: int  # That the group must have applied.
+    membership_version: int  # That the group must have applied.
 
 
 class Epochs:
@@ -35,15 +35,15 @@ class Epochs:
         self.proposed += 1
         self._eviction_counts[self.proposed] = self._record.eviction_count
         commit = CommitEpoch(self.proposed, encode_cluster_record(self._record))
-        change_count = fenced_group.sent_change_count if fenced_group else 0
-        self._proposals.append(_Proposal(commit, fenced_group, change_count))
+        membership_version = fenced_group.sent_version if fenced_group else 0
+        self._proposals.append(_Proposal(commit, fenced_group, membership_version))
         self.release_proposals()
         return self.proposed
 
     def release_proposals(self) -> None:
         while self._proposals:
-            commit, group, change_count = self._proposals[0]
-            if group and group.applied_change_count < change_count:
+            commit, group, membership_version = self._proposals[0]
+            if group and group.applied_version < membership_version:
                 return
             self._proposals.popleft()
             self._effects.append(commit)

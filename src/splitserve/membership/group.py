@@ -23,27 +23,27 @@ class Group:
     ) -> None:
         self.index = index
         self.members: dict[int, GroupMember] = {}  # By worker id.
-        self.sent_change_count = 0
+        self.sent_version = 0
         self._term = term
         self._scheduler_epoch = epoch
         self._configuration_versions = generate_ids(epoch)
         self._is_restarting = False
-        self._missed_change_count = 0  # Those of `sent_change_count` before the present scheduler.
+        self._missed_version = 0  # Those of `sent_version` before the present scheduler.
         self._effects = effects
         self._streams_kv = streams_kv
         self._status = GroupStatus()
-        self._removal_counts: dict[int, int] = {}  # `sent_change_count` at each last removal.
+        self._removal_versions: dict[int, int] = {}  # `sent_version` at each last removal.
 
     # The scheduler's reports
 
     @property
-    def applied_change_count(self) -> int:
-        return self._missed_change_count + self._status.change_count
+    def applied_version(self) -> int:
+        return self._missed_version + self._status.membership_version
 
     @property
     def is_status_current(self) -> bool:
         """An older status may count on a member that has been removed since."""
-        return self.applied_change_count == self.sent_change_count
+        return self.applied_version == self.sent_version
 
     @property
     def is_settled(self) -> bool:
@@ -62,7 +62,7 @@ class Group:
 
     def get_status(self, member: GroupMember) -> MemberStatus:
         worker_id = member.worker.worker_id
-        if self.applied_change_count < self._removal_counts.get(worker_id, 0):
+        if self.applied_version < self._removal_versions.get(worker_id, 0):
             return MemberStatus()
         return self._status.members.get(worker_id) or MemberStatus()
 
@@ -130,7 +130,7 @@ class Group:
         """Forget a failed scheduler. Its successor gets no member until `epoch` is committed."""
         self._scheduler_epoch, self._is_restarting = epoch, True
         self._configuration_versions = generate_ids(epoch)
-        self._status, self._missed_change_count = GroupStatus(), self.sent_change_count
+        self._status, self._missed_version = GroupStatus(), self.sent_version
 
     def finish_restart(self, committed_epoch: int) -> bool:
         """Return whether a new scheduler waited for this epoch. It needs `configure_members`."""
@@ -217,10 +217,10 @@ class Group:
         self._send_change(update)
 
     def _send_change(self, change: MemberChange) -> None:
-        self.sent_change_count += 1
+        self.sent_version += 1
         if isinstance(change, RemoveMember):
-            self._removal_counts[change.worker_id] = self.sent_change_count
+            self._removal_versions[change.worker_id] = self.sent_version
         if self._is_restarting:
-            self._missed_change_count += 1
+            self._missed_version += 1
         else:
             self._effects.append(SendToScheduler(self.index, change))

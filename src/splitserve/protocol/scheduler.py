@@ -180,7 +180,7 @@ class MemberStatus(msgspec.Struct, array_like=True, gc=False):
 class GroupStatus(Message):
     """A group's health and load. Sent every 100 ms, and after each change of the routes."""
 
-    change_count: int = 0  # The `MemberChange` messages that it reflects.
+    membership_version: int = 0  # The `MemberChange` messages that it reflects.
     outage: str | None = "the group has not started yet"
     degradations: list[str] = []
     members: dict[int, MemberStatus] = {}  # By worker id.
