@@ -77,7 +77,7 @@ def describe_cluster(
     )
     if not commits.is_unavailable and any(item.is_promotion_pending for item in schedulers):
         # No request is refused, so a load balancer must not remove the gateways.
-        status = replace(status, state="healthy", reason=None, degraded_roles=())
+        status = replace(status, state="healthy", reason=None)
         return status.add_degradation("coordinator", "a new scheduler is contacting its workers")
     is_log_late = commits.is_stalled and not commits.is_unavailable
     return status.add_degradation("log", LOG_OUTAGE) if is_log_late else status
