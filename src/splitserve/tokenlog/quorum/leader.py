@@ -66,8 +66,10 @@ class QuorumWriter:
 
         def is_confirmed() -> bool:
             statuses = query.select_responses(NodeStatus)
-            voters = [status for status in statuses if status.replica.is_voter]
-            return len(voters) >= self._links.quorum_size and any(map(self._has_history, voters))
+            voter_count = sum(status.replica.is_voter for status in statuses)
+            # A response can predate its node's restart from a backup. The links' statuses cannot.
+            has_history = any(map(self._has_history, self._links.get_voters()))
+            return voter_count >= self._links.quorum_size and has_history
 
         with self._links.open_query() as query:
             while not (is_confirmed() or self._core.is_deposed):
