@@ -55,15 +55,15 @@ def test_erased_prefix_is_dropped_with_the_last_session_that_shares_it():
     assert pool.match_tokens(range(9)).length == 0
 
 
-def test_adopted_blocks_match_once_labelled_and_orphans_are_dropped():
+def test_recovered_blocks_match_once_indexed_and_orphans_are_dropped():
     sequence = create_sequence(range(16))
     Pool().start_sequence(sequence)
     headers = [block.header for block in sequence.blocks]
     pool = Pool(term=2)
-    assert pool.blocks.adopt_blocks([headers[3], headers[1], headers[0]]) == [headers[3].block]
-    assert pool.blocks.describe_adoption([]).chain_lengths == {sequence.tag: 2}
+    assert pool.blocks.recover_blocks([headers[3], headers[1], headers[0]]) == [headers[3].block]
+    assert pool.blocks.describe_recovered_blocks([]).chain_lengths == {sequence.tag: 2}
     assert pool.match_tokens(range(17)).length == 0
-    pool.blocks.label_blocks(sequence)
+    pool.blocks.index_blocks(sequence)
     assert pool.match_tokens(range(17)).length == 8
 
 
@@ -76,21 +76,21 @@ def test_adopted_blocks_match_once_labelled_and_orphans_are_dropped():
         ("model", {"sampling": SamplingParams(seed=7)}),
     ],
 )
-def test_adopted_blocks_with_the_same_tag_and_other_content_are_erased(model, changes):
+def test_recovered_blocks_with_the_same_tag_and_other_content_are_erased(model, changes):
     lost_sequence, pool = create_sequence(range(8)), Pool(term=2, model=model)
-    assert pool.blocks.adopt_blocks(allocate_headers(lost_sequence)) == []
+    assert pool.blocks.recover_blocks(allocate_headers(lost_sequence)) == []
     sequence = Sequence(lost_sequence.tag, replace(lost_sequence.request, **changes))
-    pool.blocks.label_blocks(sequence)
+    pool.blocks.index_blocks(sequence)
     assert pool.blocks.index.match_prefix(sequence).length == 0
     assert len(pool.blocks.pop_erased_blocks()) == 2
 
 
-def test_block_is_not_labelled_behind_a_parent_with_other_content():
+def test_block_is_not_indexed_behind_a_parent_with_other_content():
     sequence, pool = create_sequence(range(8)), Pool(term=2)
     foreign_parent, _ = allocate_headers(create_sequence(range(10, 18)))
     _, child = allocate_headers(sequence)
-    assert pool.blocks.adopt_blocks([foreign_parent, child]) == []
-    pool.blocks.label_blocks(sequence)
+    assert pool.blocks.recover_blocks([foreign_parent, child]) == []
+    pool.blocks.index_blocks(sequence)
     assert pool.match_tokens(range(9)).length == 0
 
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from splitserve.placement.layout import Placement, ShardSize
 from splitserve.placement.topology import Topology
 from splitserve.protocol.inventory import BlockList, ListBlocks
-from splitserve.protocol.scheduler import CommandBatch, FollowGroup, LabelBlocks
+from splitserve.protocol.scheduler import CommandBatch, FollowGroup, IndexBlocks
 from splitserve.protocol.validation import InvalidMessageError
 from splitserve.protocol.worker import BLOCK_STATE, AttachScheduler, Poll, pack_records
 from splitserve.scheduler.kv.identity import GenerationCounter
@@ -38,7 +38,7 @@ class Shadow(ShadowCore):
         self.apply_listing(worker_id, query, replace(listing, **fields))
 
     def send_tokens(self, sequence, token_ids=()):
-        command = LabelBlocks(sequence.tag, sequence.request, list(token_ids))
+        command = IndexBlocks(sequence.tag, sequence.request, list(token_ids))
         self.apply_commands(CommandBatch([command]))
 
     def count_cached_tokens(self, tokens):
@@ -107,7 +107,7 @@ def test_sequence_continues_in_its_own_blocks_only_with_the_same_content():
     shadow.list_blocks(headers := allocate_headers(first))
     shadow.send_tokens(first, [50])
     resumed = Sequence(first.tag, first.request, [50, 51])
-    shadow.blocks.label_blocks(resumed)
+    shadow.blocks.index_blocks(resumed)
     assert [b.header for b in shadow.blocks.match_own_blocks(resumed).shared_blocks] == headers
     other_seed = replace(first.request, sampling=replace(first.request.sampling, seed=7))
     assert shadow.blocks.match_own_blocks(Sequence(first.tag, other_seed, [50, 51])) is None
@@ -115,19 +115,21 @@ def test_sequence_continues_in_its_own_blocks_only_with_the_same_content():
 
 
 @pytest.mark.parametrize(
-    ("epoch", "min_valid_offset", "is_adopted"), [(4, 0, True), (4, 1, False), (3, 0, False)]
+    ("epoch", "min_valid_offset", "is_recovered"), [(4, 0, True), (4, 1, False), (3, 0, False)]
 )
-def test_invalidated_and_future_generations_are_not_adopted(epoch, min_valid_offset, is_adopted):
+def test_invalidated_and_future_generations_are_not_recovered(
+    epoch, min_valid_offset, is_recovered
+):
     shadow, headers = Shadow(), allocate_headers(create_sequence(range(8)), term=3)
     shadow.list_blocks(headers)
     min_valid = headers[0].generation + min_valid_offset
     shadow.recovery.set_generations(GenerationCounter(epoch, 0, min_valid))
     shadow.list_blocks(headers, worker_id=1)
-    assert shadow.get_headers() == set(headers if is_adopted else ())
+    assert shadow.get_headers() == set(headers if is_recovered else ())
 
 
 @pytest.mark.parametrize("second_block", [0, 1])
-def test_generation_with_two_contents_is_not_adopted(second_block):
+def test_generation_with_two_contents_is_not_recovered(second_block):
     first, second = (allocate_headers(create_sequence([token] * 4)) for token in (1, 2))
     shadow = Shadow()
     shadow.list_blocks(first)

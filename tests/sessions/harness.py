@@ -6,7 +6,7 @@ from array import array
 from splitserve.clock import Clock
 from splitserve.placement.layout import Placement
 from splitserve.placement.topology import Topology
-from splitserve.protocol.scheduler import BlocksAdopted, GroupOutput, StartSequence
+from splitserve.protocol.scheduler import BlocksRecovered, GroupOutput, StartSequence
 from splitserve.protocol.session import OpenSession, SessionRequest, SessionUpdates
 from splitserve.sessions.effects import LoadSession, LoadTags, SendGroupCommand, SendToGateway
 from splitserve.sessions.manager import SessionManager
@@ -58,7 +58,7 @@ class ManagerHarness:
 
     def start_group(self, index, chain_lengths=None):
         self.manager.add_group(index)
-        self.send_group_message(index, BlocksAdopted(chain_lengths or {}))
+        self.send_group_message(index, BlocksRecovered(chain_lengths or {}))
 
     def send_command(self, command):
         self.manager.handle_command(0, command)

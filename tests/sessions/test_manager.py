@@ -5,7 +5,7 @@ from splitserve.protocol.scheduler import (
     EraseTags,
     GroupOutput,
     GroupStatus,
-    LabelBlocks,
+    IndexBlocks,
     StopSequence,
 )
 from splitserve.protocol.session import (
@@ -147,7 +147,7 @@ def test_prefix_recovery_skips_an_unreadable_session_and_erases_an_absent_one():
     sessions = [unreadable, StoredSession(2, request, 0, [7], None)]
     harness.manager.handle_loaded_tags(harness.requested_tags, sessions)
     harness.execute_effects()
-    assert harness.commands == [(0, EraseTags([1])), (0, LabelBlocks(2, request, [7]))]
+    assert harness.commands == [(0, EraseTags([1])), (0, IndexBlocks(2, request, [7]))]
 
 
 def test_only_a_prompt_with_a_full_block_waits_for_prefix_recovery():

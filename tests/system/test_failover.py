@@ -60,7 +60,7 @@ def test_8000_token_sessions_fail_over_to_a_fresh_copy(cluster):
         cluster.restart_worker("worker-2")
 
 
-def test_restarted_coordinators_adopt_weights_and_kv(cluster):
+def test_restarted_coordinators_recover_weights_and_kv(cluster):
     workers = cluster.list_nodes("worker")
     # The KV block that ends at token 2048 fills between two takeovers.
     with run_load(cluster, STREAM_COUNT, prompt_length=2000) as load:

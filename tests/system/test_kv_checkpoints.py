@@ -93,7 +93,7 @@ def test_old_or_damaged_checkpoint_is_not_used(create_cluster, replica_count):
         reboot_with_checkpoint(damaged_checkpoint)
 
 
-def test_resumed_cluster_adopts_its_checkpoints(create_cluster):
+def test_resumed_cluster_recovers_its_checkpoints(create_cluster):
     cluster = create_cluster("--shards=2")
     with run_load(cluster, STREAM_COUNT, PROMPT_LENGTH, max_stall_s=math.inf) as load:
         wait_for_stored_blocks(cluster, STREAM_COUNT * PROMPT_BLOCK_COUNT)

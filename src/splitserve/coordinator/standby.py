@@ -19,7 +19,7 @@ from splitserve.tokenlog.store import LogStore, StoreError
 
 FETCH_INTERVAL_S = 0.1
 IDLE_FETCH_INTERVAL_S = 0.5
-LABEL_PAGE_SIZE = 32  # Per group and fetch, which bounds the load on an active coordinator.
+INDEX_PAGE_SIZE = 32  # Per group and fetch, which bounds the load on an active coordinator.
 
 
 class Standby:
@@ -59,7 +59,7 @@ class Standby:
                     self._apply_cluster_state(follower.cluster_state)
                 self.pool.follow_groups(self._groups)
                 for index, shadow in list(self.pool.shadows.items()):
-                    await self._send_labels(index, shadow)
+                    await self._send_requested_sessions(index, shadow)
             self._discount_weight_transfers()
             is_idle = follower.is_log_idle and self.is_ready
             await asyncio.sleep(IDLE_FETCH_INTERVAL_S if is_idle else FETCH_INTERVAL_S)
@@ -70,9 +70,9 @@ class Standby:
             self._sent_weight_bytes = self._model_store.sent_bytes
             self._probe.clear_samples()
 
-    async def _send_labels(self, index: int, shadow: ShadowClient) -> None:
+    async def _send_requested_sessions(self, index: int, shadow: ShadowClient) -> None:
         follower = self.follower
-        tags = shadow.take_requested_tags(LABEL_PAGE_SIZE, follower.is_running)
+        tags = shadow.take_requested_tags(INDEX_PAGE_SIZE, follower.is_running)
         sessions = await follower.load_sessions(tags)
         if self.pool.shadows.get(index) is shadow:  # Otherwise it is a scheduler by now.
             for command in shadow.build_commands(tags, sessions, follower.is_running):

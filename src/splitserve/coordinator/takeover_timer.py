@@ -2,7 +2,7 @@
 
 from splitserve.coordinator import interface as events
 from splitserve.membership.events import WorkerConnected
-from splitserve.protocol.scheduler import BlocksAdopted, GroupOutput
+from splitserve.protocol.scheduler import BlocksRecovered, GroupOutput
 
 
 class TakeoverTimer:
@@ -18,8 +18,8 @@ class TakeoverTimer:
                 key = "sessions loaded", 0
             case WorkerConnected():
                 key = "workers connected", event.worker_id
-            case events.GroupMessage(index, BlocksAdopted()):
-                key = "KV adopted", index
+            case events.GroupMessage(index, BlocksRecovered()):
+                key = "KV recovered", index
             case events.GroupMessage(index, GroupOutput() as output) if output.token_ids:
                 key = "first tokens", index
             case events.GroupMessage(index, GroupOutput() as output) if output.cached_counts:

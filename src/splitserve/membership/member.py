@@ -95,7 +95,7 @@ class GroupMember:
         self.configuration = None
 
     def update_configuration(self, configuration: Configure) -> bool:
-        """Adopt `configuration` and return True, unless only its version and epoch are new."""
+        """Store `configuration` and return True, unless only its version and epoch are new."""
         known, version, epoch = self.configuration, configuration.version, configuration.epoch
         if known and replace(known, version=version, epoch=epoch) == configuration:
             return False

@@ -23,7 +23,7 @@ from splitserve.settings import Settings
 class FollowGroup(Message):
     """Make a process a group's shadow, or update its members. It then takes two commands only.
 
-    These are `LabelBlocks`, and `EraseTags` to release the sequences that it has kept.
+    These are `IndexBlocks`, and `EraseTags` to release the sequences that it has kept.
     """
 
     placement: Placement
@@ -77,7 +77,7 @@ class RemoveMember(Message):
 class StartSequence(Message):
     assignment_id: int  # New for each start, so that output from before a stop is ignored.
     tag: int
-    request: SessionRequest | None  # None if the process has kept it from `LabelBlocks`.
+    request: SessionRequest | None  # None if the process has kept it from `IndexBlocks`.
     token_ids: list[int]  # Generated so far.
 
 
@@ -85,8 +85,8 @@ class StopSequence(Message):
     assignment_id: int
 
 
-class LabelBlocks(Message):
-    """Give the adopted blocks of these sessions their tokens."""
+class IndexBlocks(Message):
+    """Give the recovered blocks of these sessions their tokens."""
 
     tag: int
     request: SessionRequest
@@ -107,15 +107,15 @@ class ProcessReady(Message):
 
 class ShadowStatus(Message):
     has_listing: bool  # It knows all blocks of some worker.
-    requested_tags: list[int]  # Their blocks need `LabelBlocks`.
+    requested_tags: list[int]  # Their blocks need `IndexBlocks`.
 
 
-class BlocksAdopted(Message):
+class BlocksRecovered(Message):
     """The scheduler knows the blocks of earlier terms, so sequences may start. Sent once."""
 
     # By the tag of each session whose tokens it may lack: the blocks up to the session's last one.
     chain_lengths: dict[int, int]
-    labelled_tags: list[int] = []  # Those of the other blocks.
+    indexed_tags: list[int] = []  # Those of the other blocks.
 
 
 class TagsStored(Message):
@@ -153,7 +153,7 @@ class WorkerDefect(Message):
     worker_id: int
     incarnation: int
     defect: str
-    min_valid_generation: int = 0  # The group's older KV may be wrong, and must never be adopted.
+    min_valid_generation: int = 0  # The group's older KV may be wrong, and must never be recovered.
 
 
 class Health(IntEnum):
@@ -200,7 +200,7 @@ GroupCommand = (
     | MemberChange
     | StartSequence
     | StopSequence
-    | LabelBlocks
+    | IndexBlocks
     | EraseTags
     | WorkerDefect
 )
@@ -212,6 +212,6 @@ class CommandBatch(Message):
     commands: list[GroupCommand]
 
 
-GroupEvent = BlocksAdopted | TagsStored | GroupOutput | WorkerDefect | GroupStatus
+GroupEvent = BlocksRecovered | TagsStored | GroupOutput | WorkerDefect | GroupStatus
 ToGroup = FollowGroup | StartGroup | CommandBatch
 FromGroup = ProcessReady | ShadowStatus | GroupEvent

@@ -295,9 +295,9 @@ class SchedulerCore:
                     self._scheduler.stop_sequence(sequence)
             case messages.RenewLease(duration_s):
                 self._lease_end = self._clock.now + duration_s
-            case messages.LabelBlocks(tag, request, token_ids):
+            case messages.IndexBlocks(tag, request, token_ids):
                 self._recovery.sequences.pop(tag, None)
-                self.kv.blocks.label_blocks(Sequence(tag, request, token_ids))
+                self.kv.blocks.index_blocks(Sequence(tag, request, token_ids))
             case messages.EraseTags(tags):
                 for tag in tags:
                     self._recovery.sequences.pop(tag, None)

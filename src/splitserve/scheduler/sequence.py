@@ -18,7 +18,7 @@ class Block:
 
     header: BlockHeader
     parent: Block | None
-    tokens: array[int] = field(default_factory=lambda: array("i"))  # Empty until it is labelled.
+    tokens: array[int] = field(default_factory=lambda: array("i"))  # Empty until it is indexed.
     depth: int = 0  # The number of its ancestors.
     inputs_digest: bytes = b""  # That of a sequence which its content digest is known to match.
     lookup_key: tuple[int | str, int] | None = None

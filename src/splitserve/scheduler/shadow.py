@@ -12,7 +12,7 @@ from splitserve.protocol.scheduler import (
     CommandBatch,
     EraseTags,
     FollowGroup,
-    LabelBlocks,
+    IndexBlocks,
     ShadowStatus,
     StartGroup,
 )
@@ -28,7 +28,7 @@ MIN_RETRY_DELAY_S = 0.2
 
 
 @dataclass(slots=True)
-class _LabelRequest:
+class _IndexRequest:
     """Its delay doubles, because a tag can be absent from the log for good."""
 
     due_at: float = 0.0
@@ -39,7 +39,7 @@ class ShadowCore:
     def __init__(self, group: FollowGroup) -> None:
         self.group = group
         self.recovery = BlockRecovery(group.placement, group.model_fingerprint)
-        self._requests: dict[int, _LabelRequest] = {}  # By tag.
+        self._requests: dict[int, _IndexRequest] = {}  # By tag.
         self.update_group(group)
 
     def update_group(self, group: FollowGroup) -> None:
@@ -60,19 +60,19 @@ class ShadowCore:
     def apply_commands(self, batch: CommandBatch) -> None:
         for command in batch.commands:
             match command:
-                case LabelBlocks():
-                    self._label_blocks(command)
+                case IndexBlocks():
+                    self._index_blocks(command)
                 case EraseTags(tags):  # Their blocks go when the workers drop them.
                     for tag in tags:
                         self.recovery.sequences.pop(tag, None)
 
-    def _label_blocks(self, command: LabelBlocks) -> None:
+    def _index_blocks(self, command: IndexBlocks) -> None:
         try:
             sequence = Sequence(command.tag, command.request, command.token_ids)
         except Exception:  # Every later shadow would fail on the same session.
             logger.exception("the prefix of session %s is skipped", command.request.session_id)
             return
-        self.recovery.blocks.label_blocks(sequence)
+        self.recovery.blocks.index_blocks(sequence)
         self._requests.pop(command.tag, None)
         if command.is_running:
             self.recovery.sequences[command.tag] = sequence
@@ -81,12 +81,12 @@ class ShadowCore:
         """Request the tokens of the sessions that have new blocks, newest first."""
         if not self.recovery.has_complete_mirror():
             return ShadowStatus(has_listing=False, requested_tags=[])
-        tags = sorted(self.recovery.blocks.unlabelled_tags, reverse=True)
-        self._requests = {tag: self._requests.get(tag) or _LabelRequest() for tag in tags}
+        tags = sorted(self.recovery.blocks.unindexed_tags, reverse=True)
+        self._requests = {tag: self._requests.get(tag) or _IndexRequest() for tag in tags}
         due_tags = [tag for tag in tags if self._requests[tag].due_at <= now]
         for tag in due_tags:
             delay_s = self._requests[tag].delay_s
-            self._requests[tag] = _LabelRequest(now + delay_s, 2 * delay_s)
+            self._requests[tag] = _IndexRequest(now + delay_s, 2 * delay_s)
         return ShadowStatus(has_listing=True, requested_tags=due_tags)
 
     def take_recovery(self, start: StartGroup) -> BlockRecovery | None:

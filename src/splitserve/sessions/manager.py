@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from splitserve.clock import Clock, IntervalTimer
 from splitserve.placement.layout import Placement
 from splitserve.placement.topology import GroupMode
-from splitserve.protocol.scheduler import BlocksAdopted, GroupOutput, GroupStatus, TagsStored
+from splitserve.protocol.scheduler import BlocksRecovered, GroupOutput, GroupStatus, TagsStored
 from splitserve.protocol.session import SessionCommand, Unsubscribe
 from splitserve.protocol.validation import ModelLimits
 from splitserve.sessions.admission.affinity import AffinityIndex
@@ -107,7 +107,7 @@ class SessionManager:
         self.admission.requeue_group_sessions(self.groups.pop(index))
 
     def handle_group_message(
-        self, index: int, message: GroupOutput | GroupStatus | BlocksAdopted | TagsStored
+        self, index: int, message: GroupOutput | GroupStatus | BlocksRecovered | TagsStored
     ) -> None:
         group = self.groups[index]
         match message:
@@ -117,13 +117,13 @@ class SessionManager:
                 self.admission.requeue_declined_sessions(message.declined_assignment_ids)
             case GroupStatus():
                 group.record_status(message, self._clock.now)
-            case BlocksAdopted(chain_lengths, labelled_tags):
-                group.record_adoption(chain_lengths)
+            case BlocksRecovered(chain_lengths, indexed_tags):
+                group.record_recovery(chain_lengths)
                 self._recovery.add_tags(chain_lengths)
                 self.admission.restore_deferred_sessions(group)
                 self.admission.admit_sessions()
-                if labelled_tags:  # A shadow learns of no deletions.
-                    self._effects.append(CheckTags(labelled_tags))
+                if indexed_tags:  # A shadow learns of no deletions.
+                    self._effects.append(CheckTags(indexed_tags))
             case TagsStored(tags):
                 self._effects.append(CheckTags(tags))
 

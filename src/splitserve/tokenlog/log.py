@@ -274,7 +274,7 @@ class TokenLog:
             await asyncio.sleep(0)
         tags = self._writer.finish_replay()
         tail = self._writer.tail.copy_segments(s.tag for s in self._writer.tail.list_segments())
-        sessions = self._adopt_followed_sessions(tail)
+        sessions = self._reuse_followed_sessions(tail)
         logger.info(
             "replayed %d batch records with %d sessions; the follower had %d and %d",
             len(keys),
@@ -294,7 +294,7 @@ class TokenLog:
         follower = self._follower
         return follower if follower and follower.is_same_history(self._leader) else None
 
-    def _adopt_followed_sessions(self, tail: SegmentMap) -> dict[int, StoredSession]:
+    def _reuse_followed_sessions(self, tail: SegmentMap) -> dict[int, StoredSession]:
         follower, sessions = self._get_valid_follower(), {}
         for session in follower.complete_sessions(tail) if follower else ():
             # A later batch record would have recorded the session's removal.

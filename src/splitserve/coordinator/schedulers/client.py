@@ -8,12 +8,12 @@ from splitserve.clock import Clock
 from splitserve.coordinator.interface import SendCommandBatch
 from splitserve.coordinator.schedulers.shadow_client import ShadowClient
 from splitserve.protocol.scheduler import (
-    BlocksAdopted,
+    BlocksRecovered,
     CommandBatch,
     GroupCommand,
     GroupEvent,
     GroupStatus,
-    LabelBlocks,
+    IndexBlocks,
 )
 
 START_TIMEOUT_S = 20.0  # A group that joins at run time has no process yet.
@@ -39,7 +39,7 @@ class SchedulerClient:
         self._shadow = shadow
         self._reported_at = clock.now
         self._timeout_s = START_TIMEOUT_S
-        self._has_adopted = False
+        self._has_recovered = False
         start_times = previous._start_times if previous else []
         self._start_times: list[float] = [
             *(time for time in start_times if time > clock.now - RESTART_WINDOW_S),
@@ -55,10 +55,10 @@ class SchedulerClient:
         """Whether it has just started from a shadow, and so is about to serve."""
         is_new = self._clock.now < self._start_times[-1] + self._clock.timeouts.shadowed_scheduler_s
         is_shadowed = self._shadow is not None and self._shadow.is_ready
-        return is_new and is_shadowed and not self._has_adopted
+        return is_new and is_shadowed and not self._has_recovered
 
     def has_timed_out(self, successor: ShadowClient | None) -> bool:
-        is_shadowed = self._has_adopted and successor is not None and successor.is_ready
+        is_shadowed = self._has_recovered and successor is not None and successor.is_ready
         timeout_s = self._clock.timeouts.shadowed_scheduler_s if is_shadowed else self._timeout_s
         return self._clock.now > self._reported_at + timeout_s
 
@@ -67,10 +67,10 @@ class SchedulerClient:
         if isinstance(message, GroupStatus):
             counters = dict(self._earlier_counters + Counter(message.counters))
             self.status = replace(message, counters=counters)  # They count from the election.
-        elif isinstance(message, BlocksAdopted):
-            self._has_adopted = True
-        # Adopting whole inventories takes a few long events.
-        self._timeout_s = self._clock.timeouts.process_silence_s * (1 if self._has_adopted else 2)
+        elif isinstance(message, BlocksRecovered):
+            self._has_recovered = True
+        # Recovering whole inventories takes a few long events.
+        self._timeout_s = self._clock.timeouts.process_silence_s * (1 if self._has_recovered else 2)
 
     def compress_command(self, command: GroupCommand) -> GroupCommand:
         return self._shadow.compress_command(command) if self._shadow else command
@@ -84,8 +84,8 @@ class CommandOutbox:
 
     def add_command(self, index: int, command: GroupCommand) -> None:
         batches = self._batches.setdefault(index, [])
-        # A batch ends after each `LabelBlocks`, because many long prompts would exceed one frame.
-        if not batches or isinstance(batches[-1].commands[-1], LabelBlocks):
+        # A batch ends after each `IndexBlocks`, because many long prompts would exceed one frame.
+        if not batches or isinstance(batches[-1].commands[-1], IndexBlocks):
             batches.append(CommandBatch([]))
         batches[-1].commands.append(command)
 

@@ -11,7 +11,7 @@ from splitserve.protocol.scheduler import (
     EraseTags,
     FollowGroup,
     GroupCommand,
-    LabelBlocks,
+    IndexBlocks,
     ShadowStatus,
     StartSequence,
 )
@@ -49,7 +49,7 @@ class ShadowClient:
         self._requested_tags = dict.fromkeys(status.requested_tags) | self._requested_tags
 
     def take_requested_tags(self, max_count: int, is_running: Callable[[int], bool]) -> list[int]:
-        """Return the next tags to label: running and just ended sessions, then the newest."""
+        """Return the next tags to index: running and just ended sessions, then the newest."""
         urgent_tags = [tag for tag in self._running_requests if not is_running(tag)]
         urgent_tags += filter(is_running, self._requested_tags)
         self.is_ready |= self._has_listing and len(urgent_tags) <= max_count
@@ -73,7 +73,7 @@ class ShadowClient:
             self.affinity.add_prefixes(hashes)
             if is_kept := is_running(stored.tag):
                 self._running_requests[stored.tag] = stored.request
-            commands.append(LabelBlocks(stored.tag, stored.request, stored.token_ids, is_kept))
+            commands.append(IndexBlocks(stored.tag, stored.request, stored.token_ids, is_kept))
         return commands
 
     def compress_command(self, command: GroupCommand) -> GroupCommand:
@@ -82,7 +82,7 @@ class ShadowClient:
             case StartSequence(_, tag, request):
                 if self._running_requests.pop(tag, None) == request:
                     return replace(command, request=None)
-            case LabelBlocks(tag):
+            case IndexBlocks(tag):
                 self._running_requests.pop(tag, None)
             case EraseTags(tags):
                 for tag in tags:

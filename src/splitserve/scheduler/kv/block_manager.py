@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from itertools import takewhile
 
 from splitserve.placement.headroom import count_required_blocks
-from splitserve.protocol.scheduler import BlocksAdopted
+from splitserve.protocol.scheduler import BlocksRecovered
 from splitserve.protocol.worker import NO_BLOCK, BlockCopy, BlockHeader, KeyedBlock
 from splitserve.scheduler.kv.identity import (
     GenerationCounter,
@@ -39,7 +39,7 @@ class BlockManager:
     ) -> None:
         self.index = PrefixIndex(inventory)
         self.generations = generations
-        self.unlabelled_tags: set[int] = set()  # They have gained a block since `label_blocks`.
+        self.unindexed_tags: set[int] = set()  # They have gained a block since `index_blocks`.
         self.headroom_tokens = Settings.kv_headroom_tokens
         self._inventory = inventory
         self._block_size = inventory.block_size
@@ -135,7 +135,7 @@ class BlockManager:
         elif sequence.blocks[-1].tokens:
             sequence.blocks[-1].tokens.append(sequence.tokens[-1])
         else:
-            self._label_block(sequence.blocks[-1], sequence)
+            self._index_block(sequence.blocks[-1], sequence)
         if token_count == capacity < sequence.max_length - 1 and self._can_append_block(sequence):
             self._append_block(sequence)  # A chained step needs it before its token is known.
         if token_count >= capacity or (token_count + self.headroom_tokens) % self._block_size == 1:
@@ -190,7 +190,7 @@ class BlockManager:
         return conflicts
 
     def invalidate_all_blocks(self) -> None:
-        """Invalidate every existing generation, including those that are not adopted yet."""
+        """Invalidate every existing generation, including those that are not recovered yet."""
         self.generations.invalidate_generations()
         self.invalidate_blocks(self.list_blocks())
 
@@ -207,25 +207,25 @@ class BlockManager:
             block.is_erased = True
             self._free_erased_blocks(block)
 
-    def adopt_blocks(self, headers: Iterable[BlockHeader]) -> list[int]:
+    def recover_blocks(self, headers: Iterable[BlockHeader]) -> list[int]:
         """Add another scheduler's blocks at free indices. Return those whose parent is missing."""
-        orphans, adopted = [], []
+        orphans, recovered = [], []
         for header in sorted(headers, key=lambda header: header.generation):
             parent = self._blocks_by_generation.get(header.parent_generation)
             if header.parent == (parent.header.block if parent else NO_BLOCK):
                 del self._select_free_list(header.block)[header.block]
-                adopted.append(self._create_block(header, parent))
-                self.unlabelled_tags.add(header.tag)
+                recovered.append(self._create_block(header, parent))
+                self.unindexed_tags.add(header.tag)
             else:
                 orphans.append(header.block)
         # Generations grow with time, so a block was last used when its newest descendant was made.
-        for block in adopted:
+        for block in recovered:
             if block.child_count == 0:
                 self.touch_chain(block)
         return orphans
 
     def remove_blocks(self, indices: Iterable[int]) -> list[int]:
-        """Undo `adopt_blocks` for `indices` and their descendants, and return them all."""
+        """Undo `recover_blocks` for `indices` and their descendants, and return them all."""
         removed = {block for index in indices if (block := self._blocks_by_index.get(index))}
         removed_child_count = sum(block.parent in removed for block in removed)
         if removed_child_count < sum(block.child_count for block in removed):
@@ -236,9 +236,9 @@ class BlockManager:
             self._remove_block(block)
         return [block.header.block for block in removed]
 
-    def describe_adoption(self, running_tags: Iterable[int]) -> BlocksAdopted:
-        tags = self._blocks_by_tag.keys() & self.unlabelled_tags.union(running_tags)
-        return BlocksAdopted(
+    def describe_recovered_blocks(self, running_tags: Iterable[int]) -> BlocksRecovered:
+        tags = self._blocks_by_tag.keys() & self.unindexed_tags.union(running_tags)
+        return BlocksRecovered(
             {tag: len(self._blocks_by_tag[tag][-1].list_chain()) for tag in tags},
             list(self._blocks_by_tag.keys() - tags),
         )
@@ -259,23 +259,23 @@ class BlockManager:
                 return PrefixMatch(chain, None, len(sequence.tokens) - 1)
         return None
 
-    def label_blocks(self, sequence: Sequence) -> None:
-        """Make the adopted blocks that hold the tokens of `sequence` available for matching.
+    def index_blocks(self, sequence: Sequence) -> None:
+        """Make the recovered blocks that hold the tokens of `sequence` available for matching.
 
         The tag only finds the candidates. Those with another content digest are erased.
         """
-        self.unlabelled_tags.discard(sequence.tag)
+        self.unindexed_tags.discard(sequence.tag)
         foreign_blocks = []
         for tagged_block in reversed(self._blocks_by_tag.get(sequence.tag, ())):
-            if not self._can_label(tagged_block):
+            if not self._can_index(tagged_block):
                 continue
             if not self._has_content_of(tagged_block, sequence):
                 foreign_blocks.append(tagged_block)
                 continue
             block: Block | None = tagged_block
-            while block and self._can_label(block):
+            while block and self._can_index(block):
                 if len(block.tokens) < len(sequence.tokens) - block.depth * self._block_size:
-                    self._label_block(block, sequence)
+                    self._index_block(block, sequence)
                 block = block.parent
         if foreign_blocks:
             logger.warning(
@@ -292,7 +292,7 @@ class BlockManager:
             block.inputs_digest = sequence.inputs_digest
         return True
 
-    def _can_label(self, block: Block) -> bool:
+    def _can_index(self, block: Block) -> bool:
         """Otherwise the block's ancestors have all their tokens too."""
         return len(block.tokens) < self._block_size and block.reference_count == 0
 
@@ -337,7 +337,7 @@ class BlockManager:
         self._inventory.reset_block(header.block, header.generation)
         block = self._create_block(header, parent)
         block.reference_count = 1
-        self._label_block(block, sequence)
+        self._index_block(block, sequence)
         sequence.blocks.append(block)
 
     def _create_block(self, header: BlockHeader, parent: Block | None) -> Block:
@@ -350,11 +350,11 @@ class BlockManager:
             parent.child_count += 1
         return block
 
-    def _label_block(self, block: Block, sequence: Sequence) -> None:
+    def _index_block(self, block: Block, sequence: Sequence) -> None:
         start = block.depth * self._block_size
         is_new = not block.tokens  # An invalidated block must stay out of the index.
         block.tokens = sequence.tokens[start : start + self._block_size]
-        if is_new and block.tokens:  # An adopted block can be ahead of the log.
+        if is_new and block.tokens:  # A recovered block can be ahead of the log.
             self.index.add_block(block, sequence.cache_scope)
 
     def _acquire_blocks(self, chain: list[Block]) -> None:
@@ -392,7 +392,7 @@ class BlockManager:
         tagged_blocks.remove(block)
         if not tagged_blocks:
             del self._blocks_by_tag[header.tag]
-            self.unlabelled_tags.discard(header.tag)
+            self.unindexed_tags.discard(header.tag)
         if block.parent:
             block.parent.child_count -= 1
         self._excess_blocks.pop(block, None)

@@ -1,7 +1,7 @@
 """Keeps the workers' KV pools consistent with the group's blocks."""
 
 from splitserve.placement.topology import Route
-from splitserve.protocol.scheduler import BlocksAdopted, StartGroup
+from splitserve.protocol.scheduler import BlocksRecovered, StartGroup
 from splitserve.protocol.worker import (
     BlockCopy,
     BlockHeader,
@@ -57,7 +57,7 @@ class KvManager:
     def min_valid_generation(self) -> int:
         return self._generations.min_valid
 
-    def try_finish_recovery(self, now: float, *, has_route: bool) -> BlocksAdopted | None:
+    def try_finish_recovery(self, now: float, *, has_route: bool) -> BlocksRecovered | None:
         """Complete the block tree if enough replicas have reported, and return its summary.
 
         Once a route exists, the other replicas get as much time again as its own have needed.
@@ -71,13 +71,13 @@ class KvManager:
         for worker_id, block_states in self._recovery.finish_recovery().items():
             if block_states and self._workers.is_connected(worker_id):
                 self._inventory.apply_states(worker_id, block_states)
-        return self.blocks.describe_adoption(self._recovery.sequences)
+        return self.blocks.describe_recovered_blocks(self._recovery.sequences)
 
     # Sequences
 
     def allocate_sequence(self, sequence: Sequence, *, uses_cache: bool) -> int | None:
         """Give `sequence` its blocks. Return its cached token count, or None if it does not fit."""
-        self.blocks.label_blocks(sequence)
+        self.blocks.index_blocks(sequence)
         match = PrefixMatch([], None, 0)
         if uses_cache:
             own_match = self.blocks.match_own_blocks(sequence)

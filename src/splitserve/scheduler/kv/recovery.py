@@ -17,7 +17,7 @@ from splitserve.scheduler.kv.inventory import KvInventory
 from splitserve.scheduler.kv.mirror import WorkerMirror
 from splitserve.scheduler.sequence import Sequence
 
-SHADOW_EPOCH = 2**23 - 1  # A shadow has no epoch yet, so it adopts the generations of all.
+SHADOW_EPOCH = 2**23 - 1  # A shadow has no epoch yet, so it recovers the generations of all.
 
 
 class BlockRecovery:
@@ -35,7 +35,7 @@ class BlockRecovery:
         self._reset_blocks: set[int] = set()  # In `inventory`, since the first report.
 
     def set_generations(self, generations: GenerationCounter) -> None:
-        """Replace the tree's counter, and remove the blocks that it may not adopt."""
+        """Replace the tree's counter, and remove the blocks that it may not recover."""
         previous, self.blocks.generations = self.blocks.generations, generations
         max_generation = int(self.inventory.generations.max(initial=0))
         has_future_blocks = max_generation and not generations.is_adoptable(max_generation)
@@ -132,7 +132,7 @@ class BlockRecovery:
         pending = self._orphans.union(changed_blocks, self.blocks.remove_blocks(changed_blocks))
         headers = [self._headers[block] for block in pending if block in self._headers]
         conflicts = self.blocks.find_conflicts(headers)
-        self._orphans = set(self.blocks.adopt_blocks(set(headers) - conflicts))
+        self._orphans = set(self.blocks.recover_blocks(set(headers) - conflicts))
         if conflicts:
             self._conflicts.update(header.generation for header in conflicts)
             self._update_tree({header.block for header in conflicts})

@@ -18,7 +18,7 @@ from splitserve.scheduler.tier.client import TierClient
 from splitserve.scheduler.tier.loader import MIN_LOADED_BLOCKS
 
 SAVE_DELAY_S = 0.25  # For the last KV to reach the replicas, and for an immediate follow-up.
-ADOPTION_DELAY_S = 3.0  # After a takeover, until the adopted blocks have their tokens.
+RECOVERY_DELAY_S = 3.0  # After a takeover, until the recovered blocks have their tokens.
 MAX_RUNNING_SAVES = 2
 CONTINUED_SHARE = 0.75  # A chain is not saved if running sequences use this much of it.
 
@@ -51,7 +51,7 @@ class ChainSaver:
         self._client = client
         self._chains: dict[int, _Chain] = {}  # The unsaved ones, by tag and oldest first.
         self._running_count = 0
-        self._adoption_due_at = clock.now + ADOPTION_DELAY_S
+        self._recovery_due_at = clock.now + RECOVERY_DELAY_S
 
     def add_sequence(self, sequence: Sequence) -> None:
         """Call it before `sequence` releases its blocks."""
@@ -91,9 +91,9 @@ class ChainSaver:
         return chain is not None
 
     def start_saves(self) -> None:
-        if self._clock.now >= self._adoption_due_at and self._client.has_workers:
-            self._adoption_due_at = math.inf
-            self._add_adopted_chains()
+        if self._clock.now >= self._recovery_due_at and self._client.has_workers:
+            self._recovery_due_at = math.inf
+            self._add_recovered_chains()
         if not self._is_pool_full() and not self._blocks.has_pins:
             return
         self._discard_obsolete_chains()
@@ -110,7 +110,7 @@ class ChainSaver:
                     partial(self._finish_save, chain),
                 )
 
-    def _add_adopted_chains(self) -> None:
+    def _add_recovered_chains(self) -> None:
         """Queue what an earlier scheduler may not have saved. Workers skip the stored blocks."""
         chains: dict[int, _Chain] = {}
         for leaf in reversed(list(self._blocks.list_cached_blocks())):

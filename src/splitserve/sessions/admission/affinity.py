@@ -29,14 +29,14 @@ def hash_prefixes(session: Session, block_size: int) -> list[int]:
 class AffinityIndex:
     """The prefixes that a group has run, evicted in the same order as its blocks.
 
-    It also has the blocks that the group adopted at a takeover, which are known only by tag.
+    It also has the blocks that the group recovered at a takeover, which are known only by tag.
     """
 
     def __init__(self, block_count: int) -> None:
         self._block_count = block_count
         self._hashes: OrderedDict[int, None] = OrderedDict()  # Least recently used first.
         self._evicted_hashes: OrderedDict[int, None] = OrderedDict()
-        self._adopted_counts: dict[int, int] = {}  # By tag, as in `BlocksAdopted`.
+        self._recovered_counts: dict[int, int] = {}  # By tag, as in `BlocksRecovered`.
 
     def add_prefixes(self, hashes: list[int]) -> None:
         for digest in reversed(hashes):  # A prefix outlives its extensions.
@@ -49,21 +49,21 @@ class AffinityIndex:
         while len(self._evicted_hashes) > DISK_TIER_POOLS * self._block_count:
             self._evicted_hashes.popitem(last=False)
 
-    def add_adopted_blocks(self, block_counts: Mapping[int, int]) -> None:
-        self._adopted_counts.update(block_counts)
+    def add_recovered_blocks(self, block_counts: Mapping[int, int]) -> None:
+        self._recovered_counts.update(block_counts)
 
-    def discard_adopted_blocks(self, tag: int) -> None:
-        self._adopted_counts.pop(tag, None)
+    def discard_recovered_blocks(self, tag: int) -> None:
+        self._recovered_counts.pop(tag, None)
 
-    def count_adopted_blocks(self, tag: int) -> int:
-        return self._adopted_counts.get(tag, 0)
+    def count_recovered_blocks(self, tag: int) -> int:
+        return self._recovered_counts.get(tag, 0)
 
     def count_cached_blocks(self, tag: int, hashes: list[int]) -> int:
-        adopted_count = min(self.count_adopted_blocks(tag), len(hashes))
+        recovered_count = min(self.count_recovered_blocks(tag), len(hashes))
         if not hashes or hashes[0] not in self._hashes:
-            return adopted_count
+            return recovered_count
         matched_count = bisect.bisect(hashes, False, key=lambda digest: digest not in self._hashes)
-        return max(adopted_count, matched_count)
+        return max(recovered_count, matched_count)
 
     def count_stored_blocks(self, hashes: list[int], start: int) -> int:
         """Return how many consecutive blocks from index `start` on the disk tier probably has."""

@@ -155,9 +155,9 @@ class AdmissionController:
                 self._requeue_session(assignment)
 
     def restore_deferred_sessions(self, group: GroupView | None = None) -> None:
-        """Reconsider the sessions that wait for prefix recovery: all, or those `group` adopted."""
+        """Reconsider the sessions that wait for prefix recovery: all, or those in `group`."""
         self._queue.restore_entries(
-            lambda entry: not group or group.affinity.count_adopted_blocks(entry.session.tag) > 0
+            lambda entry: not group or group.affinity.count_recovered_blocks(entry.session.tag) > 0
         )
 
     # Periodic work
@@ -215,10 +215,10 @@ class AdmissionController:
             return True  # Less than a block is computed sooner than the other prefixes are loaded.
         required_count = max(len(hashes) - 1, 1)
         return any(
-            group.affinity.count_adopted_blocks(tag)
+            group.affinity.count_recovered_blocks(tag)
             or group.affinity.count_cached_blocks(tag, hashes) >= required_count
             for group in self._groups.values()
-            if group.is_adopted
+            if group.is_recovered
         )
 
     def _backfill_session(self, head: QueueEntry) -> bool:

@@ -20,8 +20,8 @@ class GroupView:
         self.affinity = AffinityIndex(block_count)
         self.outage = GroupStatus().outage
         self.serving_at = 0.0  # When it last reported no outage.
-        self.is_adopted = False
-        self.recovery_deadline = 0.0  # Until then, sessions wait for `is_adopted`.
+        self.is_recovered = False
+        self.recovery_deadline = 0.0  # Until then, sessions wait for `is_recovered`.
         self.prefill_token_count = 0  # As reported, plus an estimate for the later assignments.
         self._modes = modes
 
@@ -31,7 +31,7 @@ class GroupView:
 
     @property
     def is_serving(self) -> bool:
-        return self.is_adopted and not self.outage and self._modes[self.index] != "removed"
+        return self.is_recovered and not self.outage and self._modes[self.index] != "removed"
 
     def record_status(self, status: GroupStatus, now: float) -> None:
         self.outage = status.outage
@@ -39,10 +39,10 @@ class GroupView:
         if not status.outage:
             self.serving_at = now
 
-    def record_adoption(self, block_counts: Mapping[int, int]) -> None:
-        self.is_adopted = True
-        self.outage = None  # Adoption needs a route, which the next status will show.
-        self.affinity.add_adopted_blocks(block_counts)
+    def record_recovery(self, block_counts: Mapping[int, int]) -> None:
+        self.is_recovered = True
+        self.outage = None  # Recovery needs a route, which the next status will show.
+        self.affinity.add_recovered_blocks(block_counts)
 
     def record_prefill(self, tag: int, hashes: list[int], block_size: int) -> None:
         """Record that the group is going to compute the prefixes in `hashes` that it lacks."""
@@ -68,7 +68,7 @@ class GroupViews(dict[int, GroupView]):
         """Whether a new scheduler is about to report KV that sessions may continue from."""
         now = self._clock.now
         return any(
-            not group.is_adopted and now < group.recovery_deadline for group in self.values()
+            not group.is_recovered and now < group.recovery_deadline for group in self.values()
         )
 
     @property
@@ -89,5 +89,5 @@ class GroupViews(dict[int, GroupView]):
         outages = [group.outage for group in self.values() if group.is_active]
         return outages[0] if all(outages) else None
 
-    def list_adopting_groups(self, tag: int) -> list[GroupView]:
-        return [group for group in self.values() if group.affinity.count_adopted_blocks(tag)]
+    def list_groups_with_blocks(self, tag: int) -> list[GroupView]:
+        return [group for group in self.values() if group.affinity.count_recovered_blocks(tag)]

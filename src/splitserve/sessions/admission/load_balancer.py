@@ -13,7 +13,7 @@ SHORT_PROMPT_BLOCKS = 2  # With no more to compute, a prompt overtakes the long 
 class _Cost(NamedTuple):
     """Compared field by field. Recomputation stalls a started answer, so it outweighs any load."""
 
-    negated_adopted_count: int
+    negated_recovered_count: int
     recomputed_block_count: int  # Of an answer that has started.
     token_count: int
 
@@ -24,9 +24,9 @@ def choose_group(groups: GroupViews, entry: QueueEntry, block_size: int) -> Grou
         if group.capacity.has_reservation(entry.session) and group.is_serving:
             return group
     # After a takeover, a session returns to its group: the loads are still incomplete.
-    adopting_groups = groups.list_adopting_groups(entry.session.tag)
-    if adopting_group := find_cheapest_group(adopting_groups, entry, block_size):
-        return adopting_group
+    holding_groups = groups.list_groups_with_blocks(entry.session.tag)
+    if holding_group := find_cheapest_group(holding_groups, entry, block_size):
+        return holding_group
     return find_cheapest_group(groups.values(), entry, block_size)
 
 
@@ -40,8 +40,8 @@ def find_cheapest_group(
 def _compute_cost(group: GroupView, entry: QueueEntry, block_size: int) -> _Cost | None:
     """Return None if `group` cannot take `entry`."""
     session = entry.session
-    adopted_count = group.affinity.count_adopted_blocks(session.tag)
-    if not group.is_serving or not (group.is_active or adopted_count):
+    recovered_count = group.affinity.count_recovered_blocks(session.tag)
+    if not group.is_serving or not (group.is_active or recovered_count):
         return None
     cached_count = group.affinity.count_cached_blocks(session.tag, entry.prefix_hashes)
     if not group.capacity.can_fit(entry.block_count, cached_count):
@@ -51,4 +51,4 @@ def _compute_cost(group: GroupView, entry: QueueEntry, block_size: int) -> _Cost
     token_count = group.capacity.session_count * LOAD_COST_TOKENS + missing_count * block_size
     if missing_count > SHORT_PROMPT_BLOCKS:
         token_count += group.prefill_token_count
-    return _Cost(-adopted_count, missing_count if session.position else 0, token_count)
+    return _Cost(-recovered_count, missing_count if session.position else 0, token_count)

@@ -1,14 +1,14 @@
 """Rebuilds the prefix cache after a takeover.
 
 The workers keep their KV blocks, but not the tokens in them. This module reads those tokens from
-the log, and sends them to the groups that adopted the blocks.
+the log, and sends them to the groups that recovered the blocks.
 """
 
 import logging
 from collections.abc import Iterable, Sequence
 
 from splitserve.clock import Clock
-from splitserve.protocol.scheduler import EraseTags, LabelBlocks
+from splitserve.protocol.scheduler import EraseTags, IndexBlocks
 from splitserve.sessions.admission.affinity import hash_prefixes
 from splitserve.sessions.admission.groups import GroupViews
 from splitserve.sessions.effects import LoadTags, SendGroupCommand, SessionEffect
@@ -50,7 +50,7 @@ class PrefixRecovery:
         """Skip a session that runs again, because its group receives its tokens anyway."""
         self._tags.pop(tag, None)
         for group in self._groups.values():
-            group.affinity.discard_adopted_blocks(tag)
+            group.affinity.discard_recovered_blocks(tag)
 
     def request_page(self) -> None:
         if self._tags and not self._is_loading:
@@ -62,7 +62,7 @@ class PrefixRecovery:
         """Send the tokens of `sessions` to their groups, and erase the other `tags`."""
         absent_tags = sorted(set(tags) - {stored.tag for stored in sessions})
         for group in self._groups.values():
-            if erased_tags := list(filter(group.affinity.count_adopted_blocks, absent_tags)):
+            if erased_tags := list(filter(group.affinity.count_recovered_blocks, absent_tags)):
                 self._effects.append(SendGroupCommand(group.index, EraseTags(erased_tags)))
         for stored in sessions:
             self._recover_prefix(stored)
@@ -74,7 +74,7 @@ class PrefixRecovery:
         except Exception:  # Every later term would fail on the same session.
             logger.exception("the prefix of session %s is skipped", stored.request.session_id)
             return
-        command = LabelBlocks(stored.tag, stored.request, stored.token_ids)
-        for group in self._groups.list_adopting_groups(stored.tag):
+        command = IndexBlocks(stored.tag, stored.request, stored.token_ids)
+        for group in self._groups.list_groups_with_blocks(stored.tag):
             self._effects.append(SendGroupCommand(group.index, command))
             group.affinity.add_prefixes(hashes)

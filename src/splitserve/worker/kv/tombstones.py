@@ -15,7 +15,7 @@ class Tombstones:
             generations[block] = max(generations.get(block, 0), generation)
 
     def record_new_scheduler(self, epoch: int) -> None:
-        """Exempt frames from `epoch` on: the scheduler may adopt a dropped block from a peer."""
+        """Exempt frames from `epoch` on: the scheduler may recover a dropped block from a peer."""
         self._current_generations.clear()
         self._scheduler_epoch = epoch
 
