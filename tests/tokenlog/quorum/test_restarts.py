@@ -205,3 +205,27 @@ async def test_leader_resigns_after_a_rollback_of_every_directory(cluster, store
     with pytest.raises(LeadershipLostError):
         await (writer.confirm_term() if is_idle else writer.commit_transaction([Put(b"new", b"")]))
     assert await read_as_new_leader(store) == CONTENT
+
+
+async def test_response_from_before_a_rollback_does_not_confirm_the_term(
+    cluster, store, monkeypatch
+):
+    writer = await write_content(store)
+    await cluster.stop_nodes()
+    images = {path: path.read_bytes() for path in map(cluster.get_database_path, cluster.names)}
+    cluster.start_nodes()
+    for _ in range(2):
+        await writer.commit_transaction([Put(b"lost", b"")])
+    await cluster.wait_for_revision(writer.revision)
+    *first_names, last_name = cluster.names
+    await cluster.stop_nodes(*first_names)
+    confirmation = asyncio.ensure_future(writer.confirm_term())
+    await asyncio.sleep(0.2)  # Only the last node responds.
+    await cluster.stop_nodes(last_name)
+    for path, image in images.items():
+        path.write_bytes(image)
+    [last_link] = [link for link in store._nodes.links if link.name == last_name]
+    monkeypatch.setattr(last_link, "handle_message", lambda *_: None)  # It reconnects late.
+    cluster.start_nodes()
+    with pytest.raises(LeadershipLostError):
+        await asyncio.wait_for(confirmation, 10)
