@@ -156,6 +156,6 @@ def _describe_tolerance(topology: Topology) -> str:
     if topology.ring:
         return f"the loss of any one worker of each group. Beyond that, {pause}"
     return (
-        f"the loss of {replication_factor - 1} of each shard's {replication_factor} copies. "
+        f"the loss of {replication_factor - 1} of each shard's {replication_factor} replicas. "
         f"Beyond that, {pause}"
     )

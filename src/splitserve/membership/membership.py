@@ -492,7 +492,7 @@ class Membership:
         return member
 
     def _admit_worker(self, worker: Worker, slot: Slot) -> GroupMember:
-        logger.info("%s joins group %d as shard %d, member %d", worker.name, *slot)
+        logger.info("%s joins group %d as shard %d, replica %d", worker.name, *slot)
         is_occupied = bool(self._groups[slot.group].list_slot_members(slot))
         member = self._add_member(worker, slot, join_epoch=self.epochs.proposed + 1)
         member.set_substitute(is_occupied)

@@ -1,7 +1,7 @@
 """Changes a ring's layout when a worker is added, or is gone for good.
 
 A failure alone changes no layout: the scheduler promotes the backups that exist. A new layout only
-adds members at first, and the old ones are dropped once the new ones are in sync.
+adds replicas at first, and the old ones are dropped once the new ones are in sync.
 """
 
 import logging
@@ -61,7 +61,7 @@ class RingPlanner:
     ) -> RingLayout | None:
         """Add a slot that serves nothing yet.
 
-        The other workers get their new members only when it is in sync. Until then, they may need
+        The other workers get their new replicas only when it is in sync. Until then, they may need
         all of their memory for a failover.
         """
         position = next(index for index in count() if index not in layout)
@@ -91,11 +91,11 @@ class RingPlanner:
             )
             return None
         return {
-            position: _retain_members(assignments[index], previous.get(index))
+            position: _retain_replicas(assignments[index], previous.get(index))
             for index, position in enumerate(positions)
         }
 
 
-def _retain_members(assignment: Assignment, previous: Assignment | None) -> Assignment:
+def _retain_replicas(assignment: Assignment, previous: Assignment | None) -> Assignment:
     shards = previous.shards if previous else ()
     return replace(assignment, retiring=tuple(i for i in shards if i not in assignment.shards))

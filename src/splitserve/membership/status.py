@@ -57,7 +57,7 @@ def describe_unprotected_slots(membership: Membership) -> Iterator[str]:
             yield f"position {slot.shard} of the ring in group {slot.group} has no worker"
         elif slot not in workers:
             group, shard, replica_index = slot
-            yield f"member {replica_index} of shard {shard} in group {group} has no worker"
+            yield f"replica {replica_index} of shard {shard} in group {group} has no worker"
         elif slot not in protected_slots:
             state, _ = _describe_state(membership, workers[slot])
             yield f"{workers[slot].name} is {state}"

@@ -240,7 +240,7 @@ class WorkerStatus(msgspec.Struct):
     address: str
     state: WorkerState
     detail: str
-    lag_tokens: int  # Tokens whose KV another copy of the shard holds and this one lacks.
+    lag_tokens: int  # Tokens whose KV another replica of the shard holds and this one lacks.
     is_reachable: bool = True
     missing_weight_bytes: int = 0  # Of its shard, while it is loading.
 

@@ -21,7 +21,7 @@ MIN_REROUTE_INTERVAL_S = 0.25
 # For this long, a failover evicts only idle backups, so a false suspicion leaves the route intact.
 ROUTE_RETENTION_S = 0.2
 # After this long, a worker without room also evicts shards that no other has loaded yet.
-LAST_COPY_RETENTION_S = 0.5
+LAST_REPLICA_RETENTION_S = 0.5
 
 
 class Availability(IntEnum):
@@ -72,7 +72,7 @@ class ShardMover:
         self._target: WorkerRoute | None = None
         self._is_target_final = False
         self._detour_count = 0
-        self._routed_at = self._rerouted_at = -LAST_COPY_RETENTION_S
+        self._routed_at = self._rerouted_at = -LAST_REPLICA_RETENTION_S
 
     @property
     def is_promoting(self) -> bool:
@@ -302,7 +302,7 @@ class ShardMover:
     def _order_promotion(self, worker_id: int, served: list[int], incoming: list[int]) -> list[int]:
         limit, needed = self._views[worker_id].memory_limit, served + incoming[:1]
         has_room = list_loaded_shards(self._placement, needed, limit) == needed
-        if has_room or self._clock.now - self._routed_at < LAST_COPY_RETENTION_S:
+        if has_room or self._clock.now - self._routed_at < LAST_REPLICA_RETENTION_S:
             return served + incoming
         final_shards = list_shards(self._target or (), worker_id)
         return [shard for shard in served if shard in final_shards] + incoming
