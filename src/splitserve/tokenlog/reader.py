@@ -17,9 +17,7 @@ from splitserve.tokenlog.records import (
     HeaderRecord,
     IndexRecord,
     LeaderRecord,
-    RecordT,
     Segment,
-    StateRecord,
     decode_record,
 )
 from splitserve.tokenlog.store import Item, KeyRange, LogStore
@@ -54,19 +52,9 @@ async def read_current_range(store: LogStore, key_range: KeyRange) -> list[Item]
 
 
 async def read_leader_record(store: LogStore) -> LeaderRecord | None:
-    return await _read_current_record(store, KeySpace(store.cluster_name).leader, LeaderRecord)
-
-
-async def read_cluster_state(store: LogStore) -> bytes | None:
-    record = await _read_current_record(store, KeySpace(store.cluster_name).state, StateRecord)
-    return record.cluster_state if record else None
-
-
-async def _read_current_record(
-    store: LogStore, key: bytes, record_type: type[RecordT]
-) -> RecordT | None:
+    key = KeySpace(store.cluster_name).leader
     items = await read_current_range(store, KeyRange.from_key(key))
-    return decode_record(key, items[0].value, record_type) if items else None
+    return decode_record(key, items[0].value, LeaderRecord) if items else None
 
 
 class SnapshotReader:
