@@ -21,6 +21,8 @@ HEALTH_COSTS = {
     Health.DOWN: math.inf,
 }
 
+LINK_OUTAGE = "no working links connect the shards"
+
 
 class Candidate(NamedTuple):
     replica_id: ReplicaId
@@ -116,7 +118,7 @@ class ShortestPathRouter:
         for shard, stage in enumerate(self._stages):
             if not stage:
                 return f"shard {shard} has no live copy"
-        return None if self.preferred_routes[0] else "no working links connect the shards"
+        return None if self.preferred_routes[0] else LINK_OUTAGE
 
     def get_penalty(self, route: Route) -> float:
         replica_cost = sum(self._replica_costs.get(replica_id, math.inf) for replica_id in route)

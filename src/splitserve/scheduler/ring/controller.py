@@ -25,7 +25,7 @@ from splitserve.scheduler.kv.inventory import KvInventory
 from splitserve.scheduler.replicas import ReplicaTable
 from splitserve.scheduler.ring.availability import AvailabilityTracker
 from splitserve.scheduler.ring.mover import Availability, LoadOrder, ShardMover, WorkerView
-from splitserve.scheduler.router import FixedRouter
+from splitserve.scheduler.router import LINK_OUTAGE, FixedRouter
 from splitserve.scheduler.workers import WorkerTable
 
 logger = logging.getLogger(__name__)
@@ -222,7 +222,7 @@ class RingController:
             links = self._detector.find_unhealthy_links()
             broken = {link for link, state in links.items() if state.health == Health.DOWN}
             is_cut = broken and broken.intersection(pairwise(route))
-            return "no working links connect the shards" if is_cut else None
+            return LINK_OUTAGE if is_cut else None
         if self.mover.is_promoting:  # Sessions wait for it, and none is refused.
             elapsed_s = self._clock.now - self._routed_at
             max_promotion_s = max(MAX_STALL_S, 2 * self._expected_stall_s)
