@@ -211,12 +211,11 @@ class CoordinatorServer:
 
 
 def _describe_member(member: MemberHealth) -> NodeStatus:
-    condition: tuple[str, str] = member.state, member.detail
-    if member.is_slow and member.state == "healthy":
-        condition = (
-            "slow",
-            "it responds later than the other log nodes; check its load and its link",
-        )
+    state: str = member.state
+    detail = member.detail
+    if member.is_slow and state == "healthy":
+        state = "slow"
+        detail = "it responds later than the other log nodes; check its load and its link"
     return NodeStatus(
-        member.name, "log", member.address, *condition, member.version, member.clock_offset_s
+        member.name, "log", member.address, state, detail, member.version, member.clock_offset_s
     )

@@ -48,9 +48,8 @@ class RingPlanner:
             return self._plan_layout(layout, specs) if is_permanent else None
         if not all(assignment.served for assignment in layout.values()):
             return self._plan_layout(layout, specs)
-        if len(layout) < self._record.ring_size and (
-            grown := self._add_slot(layout, specs, spares)
-        ):
+        can_grow = len(layout) < self._record.ring_size
+        if can_grow and (grown := self._add_slot(layout, specs, spares)):
             return grown
         if any(assignment.retiring for assignment in layout.values()):
             return {position: replace(item, retiring=()) for position, item in layout.items()}

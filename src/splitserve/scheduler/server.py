@@ -157,10 +157,8 @@ class ShadowRunner:
             interval_s = SHADOW_INTERVAL_S
             # The active scheduler reports the worker's faults.
             with contextlib.suppress(ConnectionError, RemoteError, InvalidMessageError):
-                address, query = (
-                    core.group.addresses[worker_id],
-                    core.recovery.build_query(worker_id),
-                )
+                address = core.group.addresses[worker_id]
+                query = core.recovery.build_query(worker_id)
                 listing = await self._server.endpoint.send_request(address, query)
                 if isinstance(listing, BlockList):
                     core.apply_listing(worker_id, query, listing)

@@ -15,14 +15,11 @@ MAX_PEER_COUNT = 3  # With one replica, the chain continues past a group that is
 def list_blob_sources(record: ClusterRecord, worker_id: int) -> list[tuple[str, ...]]:
     """Return, for each shard, the addresses of the worker's predecessors, nearest first."""
     predecessors = record.workers[:worker_id][::-1]
-    return [
-        tuple(
-            islice(
-                (p.address for p in predecessors if _loads_shard(record, p, shard)), MAX_PEER_COUNT
-            )
-        )
-        for shard in range(record.placement.topology.shard_count)
-    ]
+    sources = []
+    for shard in range(record.placement.topology.shard_count):
+        addresses = (peer.address for peer in predecessors if _loads_shard(record, peer, shard))
+        sources.append(tuple(islice(addresses, MAX_PEER_COUNT)))
+    return sources
 
 
 def _loads_shard(record: ClusterRecord, worker: WorkerRecord, shard: int) -> bool:

@@ -99,9 +99,8 @@ class KvRepair:
             replicas = self._replicas.list_hosted_replicas(worker_id)
             self._record_lag(replicas)
             lagging = [r for r in replicas if r.lag_tokens and not self._replicas.is_down(r)]
-            fetches += [
-                SendToWorker(worker_id, f) for f in self._plan_fetches(lagging, list_blocks)
-            ]
+            for fetch in self._plan_fetches(lagging, list_blocks):
+                fetches.append(SendToWorker(worker_id, fetch))
         return fetches
 
     def _record_lag(self, replicas: list[Replica]) -> None:
