@@ -1,6 +1,7 @@
 """The worker's state machine. Events and the time go in, and effects come out."""
 
 import math
+from collections.abc import Iterator
 
 from splitserve.protocol.ids import get_term
 from splitserve.protocol.inventory import MAX_LISTED_BLOCKS, BlockList, ListBlocks
@@ -36,7 +37,6 @@ from splitserve.worker.interface import (
     ScheduleEvent,
     SendToCoordinator,
     SendToPeer,
-    StepsDue,
     StreamDue,
     Tick,
 )
@@ -69,16 +69,18 @@ class WorkerCore:
         self._probed_by: set[int] = set()
         self._empty_table = BlockTable(_EMPTY_LAYOUT, 1)  # Reported while there is no pool.
 
-    def handle_event(self, event: Event, now: float) -> list[Effect]:
-        """Return the effects that the caller must execute before it passes the next event."""
+    def handle_event(self, event: Event, now: float) -> Iterator[Effect]:
+        """Yield effects. The caller must execute all of them before it passes the next event."""
         if isinstance(event, RunResult):
-            self._finish_run(event, now)
+            self.served_at = now
+            is_forwarded = self._steps.forward_result(event, self.replica, now)
+            yield from self._take_effects()  # The next hop need not wait for the work below.
+            self._steps.finish_step(event, now, is_forwarded=is_forwarded)
+            self._effects.append(ScheduleEvent(StreamDue(), KV_STREAM_DELAY_S))
         else:
             self._apply_event(event, now)
-            self._steps.submit_steps(self.replica, now)
-        effects = self._effects.copy()
-        self._effects.clear()
-        return effects
+        self._steps.submit_steps(self.replica, now)
+        yield from self._take_effects()
 
     def handle_hello(self, hello: Hello, *, has_coordinator: bool) -> bool:
         """Accept a coordinator or raise `CommandError` or `StaleTermError`.
@@ -132,6 +134,11 @@ class WorkerCore:
             next_block,
         )
 
+    def _take_effects(self) -> list[Effect]:
+        effects = self._effects.copy()
+        self._effects.clear()
+        return effects
+
     def _apply_event(self, event: Event, now: float) -> None:
         match event:
             case PeerFrame(message, origin):
@@ -178,13 +185,6 @@ class WorkerCore:
             case _ if self.replica:
                 self.served_at = now
                 self.replica.handle_peer_message(message, sender, origin, now)
-
-    def _finish_run(self, result: RunResult, now: float) -> None:
-        self.served_at = now
-        self._steps.finish_step(result, self.replica, now)
-        if self._steps.has_waiting_steps:  # Checking the next one here would delay the forward.
-            self._effects.append(ScheduleEvent(StepsDue(), 0.0))
-        self._effects.append(ScheduleEvent(StreamDue(), KV_STREAM_DELAY_S))
 
     def _apply_assignment(self, assignment: AssignLayers) -> None:
         if self.replica and self.layers.apply_assignment(assignment):

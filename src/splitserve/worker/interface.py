@@ -108,11 +108,6 @@ class MaskTimedOut:
 
 
 @dataclass(slots=True)
-class StepsDue:
-    """The device has room for a waiting step."""
-
-
-@dataclass(slots=True)
 class StreamDue:
     """New KV can be sent to the replicas."""
 
@@ -126,7 +121,6 @@ Event = (
     | RunResult
     | MaskFinished
     | MaskTimedOut
-    | StepsDue
     | StreamDue
 )
 

@@ -86,10 +86,6 @@ class StepQueue:
         # With their end times.
         self._finished: deque[tuple[FinishedStep, float]] = deque(maxlen=MAX_FINISHED_STEPS)
 
-    @property
-    def has_waiting_steps(self) -> bool:
-        return bool(self._waiting)
-
     def add_step(self, step: Step, origin: Origin | None, now: float) -> None:
         if not self._membership.is_step_allowed(step, origin):
             return
@@ -141,11 +137,15 @@ class StepQueue:
             else:
                 self._is_head_dependent = True
 
-    def finish_step(self, result: RunResult, current_replica: KvReplica | None, now: float) -> None:
-        submitted = self._submitted.popleft()
-        step, stage, origin, plan, _, replica, arrived_at = submitted
-        wait_us = _to_microseconds(self._running_since - arrived_at)
-        self._running_since, self._is_head_dependent = now, False
+    def forward_result(
+        self, result: RunResult, current_replica: KvReplica | None, now: float
+    ) -> bool:
+        """Forward or reject the running step, and return whether it was forwarded.
+
+        Call `finish_step` next.
+        """
+        submitted = self._submitted[0]
+        step, stage, origin, plan, _, replica, _ = submitted
         if isinstance(result.outputs, DeviceError):
             self._reject_step(step, RejectionCode.DEVICE_ERROR, str(result.outputs))
         elif plan.damaged_blocks:
@@ -158,20 +158,27 @@ class StepQueue:
             self._reject_absent_stage(step, stage)
         elif replica is current_replica and self._membership.is_step_allowed(step, origin):
             self._forward_step(submitted, result.outputs, now)
-            new_ranges, token_count = replica.cache.commit_step(plan)
-            row_count, duration_us = len(plan.batch.positions), _to_microseconds(result.duration_s)
-            finished = FinishedStep(
-                step.step_id, row_count, duration_us, 0, wait_us, step.stage_index
-            )
-            self._finished.append((finished, now))
-            self.step_count += 1
-            self.overrun_count += result.is_overrun
-            replica.cache.unpin_blocks(plan)
-            replica.streamer.append_ranges(stage.layers, new_ranges, token_count)
-            return
+            return True
         else:
             replica.cache.discard_step(plan)
+        return False
+
+    def finish_step(self, result: RunResult, now: float, *, is_forwarded: bool) -> None:
+        """Unpin the running step's blocks. If `is_forwarded`, its KV becomes valid."""
+        step, stage, _, plan, _, replica, arrived_at = self._submitted.popleft()
+        wait_us = _to_microseconds(self._running_since - arrived_at)
+        self._running_since, self._is_head_dependent = now, False
+        if not is_forwarded:
+            replica.cache.unpin_blocks(plan)
+            return
+        new_ranges, token_count = replica.cache.commit_step(plan)
+        row_count, duration_us = len(plan.batch.positions), _to_microseconds(result.duration_s)
+        finished = FinishedStep(step.step_id, row_count, duration_us, 0, wait_us, step.stage_index)
+        self._finished.append((finished, now))
+        self.step_count += 1
+        self.overrun_count += result.is_overrun
         replica.cache.unpin_blocks(plan)
+        replica.streamer.append_ranges(stage.layers, new_ranges, token_count)
 
     def list_pending_steps(self) -> list[Step]:
         submitted_steps = [submitted.step for submitted in self._submitted]
