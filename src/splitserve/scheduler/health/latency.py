@@ -1,8 +1,10 @@
 """Measures how much longer each worker and link takes for a step than its alternative does."""
 
+import math
 import statistics
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Hashable, Mapping, Sequence
+from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import Generic, NamedTuple, TypeVar
 
@@ -17,6 +19,9 @@ MIN_LINK_SAMPLE_COUNT = 12  # To accuse a link, whose jitter is far above a devi
 MAX_TRACES_PER_UPDATE = 4  # For each route. This bounds the CPU time.
 # In every supported model, a row costs at least as much as attending to this many positions.
 ROW_COST_POSITIONS = 1024
+# A poll queues behind its worker's activations and KV. A saturated worker's round trip may exceed
+# that of an idle peer by this much. See journal/rate-regression.md.
+MAX_QUEUEING_DELAY_S = 0.01
 
 KeyT = TypeVar("KeyT", bound=Hashable)
 
@@ -33,10 +38,6 @@ class Excess(NamedTuple):
     lower_s: float  # Three quarters of the samples exceed it, so noise cannot raise it.
     median_s: float
     reference_s: float
-
-    @classmethod
-    def from_samples(cls, own_s: Quartiles, reference_s: float) -> "Excess":
-        return cls(own_s.lower - reference_s, own_s.median - reference_s, reference_s)
 
 
 class SampleWindows(Generic[KeyT]):
@@ -85,6 +86,17 @@ class _StageSample(NamedTuple):
         return self.finished_at - (self.report.duration_us + self.report.wait_us) / 1e6
 
 
+@dataclass(slots=True)
+class _ReportInterval:
+    """The finished steps of the reports between two updates. They expire together."""
+
+    last_report_at: float = -math.inf
+    # With the time of the report, by step id and stage index. Most are never read.
+    stages: dict[tuple[int, int], tuple[FinishedStep, float]] = field(default_factory=dict)
+    row_counts: Counter[int] = field(default_factory=Counter)  # These two are by worker id.
+    durations_us: Counter[int] = field(default_factory=Counter)
+
+
 class _Trace(NamedTuple):
     step_id: int
     route: WorkerRoute
@@ -115,7 +127,8 @@ class LatencyTable:
     def __init__(self, clock: Clock, placement: Placement) -> None:
         self._clock = clock
         self._placement = placement
-        self._stages: dict[tuple[int, int], _StageSample] = {}  # By step id and stage index.
+        self._intervals = [_ReportInterval()]  # Oldest first.
+        self._round_trip_ends: dict[int, float] = {}  # Of the latest sample, by worker id.
         self._traces: deque[_Trace] = deque()  # They wait for the reports of all their stages.
         self._durations = SampleWindows[_DeviceKey]()
         self._row_counts = SampleWindows[_DeviceKey]()
@@ -124,12 +137,18 @@ class LatencyTable:
         self._transits = SampleWindows[Link]()
 
     def record_report(self, worker_id: int, report: Report, round_trip_s: float) -> None:
-        if report.headers is None:
-            self._round_trips.add_sample(worker_id, self._clock.now, round_trip_s)
-        reported_at = self._clock.now - round_trip_s / 2
+        now, interval = self._clock.now, self._intervals[-1]
+        # One stall delays all of the repeated polls, and must count as one sample.
+        is_overlapping = now - round_trip_s < self._round_trip_ends.get(worker_id, -math.inf)
+        if report.headers is None and not is_overlapping:
+            self._round_trips.add_sample(worker_id, now, round_trip_s)
+            self._round_trip_ends[worker_id] = now
+        reported_at = now - round_trip_s / 2
+        interval.last_report_at = now
         for finished in report.finished_steps:
-            key = finished.step_id, finished.stage_index
-            self._stages[key] = _StageSample(finished, reported_at)
+            interval.stages[finished.step_id, finished.stage_index] = finished, reported_at
+        interval.row_counts[worker_id] += sum(step.row_count for step in report.finished_steps)
+        interval.durations_us[worker_id] += sum(step.duration_us for step in report.finished_steps)
 
     def record_result(self, step_id: int, route: WorkerRoute, position_sum: int | None) -> None:
         self._traces.append(_Trace(step_id, route, position_sum, self._clock.now))
@@ -137,7 +156,8 @@ class LatencyTable:
     def measure_excesses(self, start: float, peers: Mapping[int, Sequence[int]]) -> Measurements:
         """Use the samples since `start`. `peers` has the workers that could replace each worker."""
         self._apply_traces()
-        self._stages = {key: item for key, item in self._stages.items() if item.reported_at > start}
+        self._intervals = [item for item in self._intervals if item.last_report_at > start]
+        self._intervals.append(_ReportInterval())
         return Measurements(
             self._compare_devices(start, peers),
             self._compare_round_trips(start, peers),
@@ -156,7 +176,7 @@ class LatencyTable:
     def _apply_trace(self, trace: _Trace) -> None:
         now, samples = self._clock.now, []
         for worker_id, shards in list_stages(trace.route):
-            if (sample := self._stages.get((trace.step_id, shards.start))) is None:
+            if (sample := self._find_sample(trace.step_id, shards.start)) is None:
                 return
             samples.append((worker_id, sample))
             key = _DeviceKey(worker_id, shards, is_probe=trace.position_sum is None)
@@ -174,6 +194,12 @@ class LatencyTable:
             if others_s := [other_s for other, other_s in transits.items() if other != link]:
                 self._transits.add_sample(link, now, transit_s - statistics.median(others_s))
 
+    def _find_sample(self, step_id: int, stage_index: int) -> _StageSample | None:
+        for interval in reversed(self._intervals):
+            if sample := interval.stages.get((step_id, stage_index)):
+                return _StageSample(*sample)
+        return None
+
     def _compare_links(self, start: float) -> dict[Link, Excess]:
         return {
             link: Excess(lower_s if count >= MIN_LINK_SAMPLE_COUNT else 0, median_s, 0)
@@ -184,11 +210,23 @@ class LatencyTable:
         self, start: float, peers: Mapping[int, Sequence[int]]
     ) -> dict[int, Excess]:
         round_trips, excesses = self._round_trips.compute_quartiles(start), {}
+        row_counts = {
+            worker_id: sum(interval.row_counts[worker_id] for interval in self._intervals)
+            for worker_id in round_trips
+        }
         for worker_id, own_s in round_trips.items():
-            peer_ids = round_trips.keys() & peers.get(worker_id, ())
-            if peers_s := [round_trips[peer_id].median for peer_id in peer_ids]:
-                excesses[worker_id] = Excess.from_samples(own_s, statistics.median_low(peers_s))
+            if peer_ids := round_trips.keys() & peers.get(worker_id, ()):
+                reference_s = statistics.median_low(round_trips[peer].median for peer in peer_ids)
+                peer_row_count = statistics.median_low(row_counts[peer] for peer in peer_ids)
+                extra_share = max(1 - peer_row_count / max(row_counts[worker_id], 1), 0)
+                extra_load = extra_share * self._compute_utilization(worker_id, start)
+                lower_s = own_s.lower - reference_s - extra_load * MAX_QUEUEING_DELAY_S
+                excesses[worker_id] = Excess(lower_s, own_s.median - reference_s, reference_s)
         return excesses
+
+    def _compute_utilization(self, worker_id: int, start: float) -> float:
+        busy_s = sum(interval.durations_us[worker_id] for interval in self._intervals) / 1e6
+        return min(busy_s / (self._clock.now - start), 1)
 
     def _compare_devices(
         self, start: float, peers: Mapping[int, Sequence[int]]
