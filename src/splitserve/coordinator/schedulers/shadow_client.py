@@ -1,6 +1,5 @@
 """The coordinator's end of a shadow scheduler, without I/O."""
 
-import logging
 from collections.abc import Callable
 from itertools import islice
 
@@ -16,11 +15,8 @@ from splitserve.protocol.scheduler import (
     StartSequence,
 )
 from splitserve.protocol.session import SessionRequest
-from splitserve.sessions.admission.affinity import AffinityIndex, hash_prefixes
-from splitserve.sessions.session import Session
+from splitserve.sessions.admission.affinity import AffinityIndex, hash_stored_prefixes
 from splitserve.tokenlog.entries import StoredSession
-
-logger = logging.getLogger(__name__)
 
 
 def describe_followed_group(record: ClusterRecord, index: int) -> FollowGroup:
@@ -65,10 +61,8 @@ class ShadowClient:
         released_tags = [tag for tag in tags if self._running_requests.pop(tag, None)]
         commands: list[GroupCommand] = [EraseTags(released_tags)] if released_tags else []
         for stored in sessions:
-            try:
-                hashes = hash_prefixes(Session.from_stored(stored), self.group.placement.block_size)
-            except Exception:  # Every coordinator would fail on the same session.
-                logger.exception("the prefix of session %s is skipped", stored.request.session_id)
+            hashes = hash_stored_prefixes(stored, self.group.placement.block_size)
+            if hashes is None:
                 continue
             self.affinity.add_prefixes(hashes)
             if is_kept := is_running(stored.tag):

@@ -4,26 +4,37 @@ The estimate only chooses a group. The group compares tokens, so a wrong one cos
 """
 
 import bisect
+import logging
 from collections import OrderedDict
 from collections.abc import Mapping
 
 from xxhash import xxh3_64_intdigest
 
 from splitserve.sessions.session import Session
+from splitserve.tokenlog.entries import StoredSession
+
+logger = logging.getLogger(__name__)
 
 DISK_TIER_POOLS = 16  # The assumed size of a group's disk tier, in multiples of its KV pool.
 
 
 def hash_prefixes(session: Session, block_size: int) -> list[int]:
     """Return a hash of the cache scope and the tokens up to the end of each full block."""
-    tokens, digest = (
-        memoryview(session.tokens),
-        xxh3_64_intdigest(session.request.cache_scope.encode()),
-    )
+    tokens = memoryview(session.tokens)
+    digest = xxh3_64_intdigest(session.request.cache_scope.encode())
     return [
         digest := xxh3_64_intdigest(tokens[end - block_size : end], digest)
         for end in range(block_size, len(tokens), block_size)
     ]
+
+
+def hash_stored_prefixes(stored: StoredSession, block_size: int) -> list[int] | None:
+    """Return `hash_prefixes` of a logged session, or None if its data cannot be interpreted."""
+    try:
+        return hash_prefixes(Session.from_stored(stored), block_size)
+    except Exception:  # Every coordinator would fail on the same session.
+        logger.exception("the prefix of session %s is skipped", stored.request.session_id)
+        return None
 
 
 class AffinityIndex:

@@ -4,18 +4,14 @@ The workers keep their KV blocks, but not the tokens in them. This module reads 
 the log, and sends them to the groups that recovered the blocks.
 """
 
-import logging
 from collections.abc import Iterable, Sequence
 
 from splitserve.clock import Clock
 from splitserve.protocol.scheduler import EraseTags, IndexBlocks
-from splitserve.sessions.admission.affinity import hash_prefixes
+from splitserve.sessions.admission.affinity import hash_stored_prefixes
 from splitserve.sessions.admission.groups import GroupViews
 from splitserve.sessions.effects import LoadTags, SendGroupCommand, SessionEffect
-from splitserve.sessions.session import Session
 from splitserve.tokenlog.entries import StoredSession
-
-logger = logging.getLogger(__name__)
 
 PAGE_SIZE = 64
 WAIT_TIMEOUT_S = 3.0  # After this, a session recomputes its prefix instead of waiting for it.
@@ -69,10 +65,8 @@ class PrefixRecovery:
         self._is_loading = False
 
     def _recover_prefix(self, stored: StoredSession) -> None:
-        try:
-            hashes = hash_prefixes(Session.from_stored(stored), self._block_size)
-        except Exception:  # Every later term would fail on the same session.
-            logger.exception("the prefix of session %s is skipped", stored.request.session_id)
+        hashes = hash_stored_prefixes(stored, self._block_size)
+        if hashes is None:
             return
         command = IndexBlocks(stored.tag, stored.request, stored.token_ids)
         for group in self._groups.list_groups_with_blocks(stored.tag):
