@@ -94,8 +94,9 @@ class TierClient:
     def handle_tick(self) -> None:
         now = self._clock.now
         for request in self._requests.values():
-            for worker_id in request.awaited_ids if now >= request.deadline else ():
-                self._tiers[worker_id].exempt_until = now + TIMEOUT_EXEMPTION_S
+            if now >= request.deadline:
+                for worker_id in request.awaited_ids:
+                    self._tiers[worker_id].exempt_until = now + TIMEOUT_EXEMPTION_S
         self._end_requests(list(self._requests))
         for worker_id, tier in self._tiers.items():
             if tier.erasure is None and tier.unerased_tags:

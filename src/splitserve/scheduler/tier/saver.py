@@ -54,7 +54,7 @@ class ChainSaver:
         self._recovery_due_at = clock.now + RECOVERY_DELAY_S
 
     def add_sequence(self, sequence: Sequence) -> None:
-        """Call it before `sequence` releases its blocks."""
+        """Queue the save of a stopped sequence, which must not have released its blocks yet."""
         self.discard_chain(sequence.tag)
         blocks = sequence.blocks[: (len(sequence.tokens) - 1) // self._block_size]
         if len(blocks) >= MIN_LOADED_BLOCKS and self._client.has_workers:
@@ -128,10 +128,15 @@ class ChainSaver:
         if self._chains.get(chain.tag) is chain:
             was_pinned = chain.is_pinned
             self.discard_chain(chain.tag)
-            for other in self._chains.values() if was_pinned else ():
-                if not other.is_pinned and (blocks := _list_valid_blocks(other)):
-                    self._blocks.touch_chain(blocks[-1])  # Saved blocks must be evicted first.
+            if was_pinned:
+                self._touch_unsaved_chains()
         self.start_saves()
+
+    def _touch_unsaved_chains(self) -> None:
+        """Move the unsaved chains behind the saved ones in the order of eviction."""
+        for chain in self._chains.values():
+            if not chain.is_pinned and (blocks := _list_valid_blocks(chain)):
+                self._blocks.touch_chain(blocks[-1])
 
     def _is_pool_full(self) -> bool:
         return self._blocks.free_count < 2 * self._context_block_count
