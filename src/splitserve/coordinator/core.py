@@ -169,7 +169,10 @@ class CoordinatorCore:
         self._outbox.add_command(index, group_messages.RenewLease(self._commits.lease_s))
 
     def _restart_scheduler(self, index: int, cause: str) -> None:
-        """Call this first in an event, so that no command for the old process is pending."""
+        """Replace a group's failed scheduler process.
+
+        Call this first in an event, so that no command for the old process is pending.
+        """
         logger.error("restarting the scheduler of group %d, because it %s", index, cause)
         self._effects.append(events.StopScheduler(index))
         self.membership.restart_scheduler(index)

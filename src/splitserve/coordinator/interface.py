@@ -40,7 +40,7 @@ class GatewayDisconnected:
 
 @dataclass(slots=True)
 class EntriesCommitted:
-    """Also raised by the log's idle heartbeats, so its absence means that there is no quorum."""
+    """The log has committed entries or an idle heartbeat. Without a quorum, it does neither."""
 
     entry_count: int
     deferred_tags: Set[int] = frozenset()  # Sessions with uncommitted entries among those.

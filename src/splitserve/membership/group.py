@@ -42,7 +42,7 @@ class Group:
 
     @property
     def is_status_current(self) -> bool:
-        """An older status may count on a member that has been removed since."""
+        """Whether the status reflects every change. An older one may count on a removed member."""
         return self.applied_version == self.sent_version
 
     @property

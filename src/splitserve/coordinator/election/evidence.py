@@ -66,7 +66,10 @@ class TakeoverEvidence:
     def update_conditions(
         self, now: float, latencies: Mapping[str, float], *, reaches_workers: bool
     ) -> None:
-        """`reaches_workers` is whether one of `list_unreachable_workers` answers this standby."""
+        """Record which reasons for a takeover hold now.
+
+        `reaches_workers` is whether one of `list_unreachable_workers` answers this standby.
+        """
         reports = self._list_reports(now)
         cut_off_count = sum(not report.is_reachable for report in reports)
         self._lacks_gateways.update_value(now, 2 * cut_off_count > len(reports))

@@ -41,7 +41,7 @@ class WorkerProbe:
         }
 
     async def can_reach(self, address: str) -> bool:
-        """A frozen worker keeps its connections, so only an answer counts."""
+        """Return whether the worker answers in time. A frozen one keeps its connections."""
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_S):
                 await self._endpoint.send_request(address, CheckLiveness())

@@ -38,7 +38,7 @@ class ClientContext:
     dispatch_event: Callable[[events.WorkerEvent], None]
 
     def create_pool_handle(self, group: int) -> str:
-        """The handle covers all that determines KV, so a worker restores no foreign blocks."""
+        """Name a pool by all that determines its KV, so a worker restores no foreign blocks."""
         return f"{self.hello.cluster_id}.{group}.{self._graph_digest}.{EXPECTED_DIGEST[:16]}"
 
     @cached_property

@@ -50,7 +50,10 @@ def compute_block_keys(
 
 
 class GenerationCounter:
-    """`offset` is random, so that a repeated `epoch` does not repeat its generations."""
+    """Allocates the block generations of one scheduler, and knows which older ones are valid.
+
+    `offset` is random, so that a repeated `epoch` does not repeat its generations.
+    """
 
     def __init__(self, epoch: int, offset: int, min_valid: int) -> None:
         self.min_valid = min_valid  # KV of an older generation may be wrong.

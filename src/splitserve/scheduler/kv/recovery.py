@@ -70,7 +70,7 @@ class BlockRecovery:
     # A scheduler's reports
 
     def connect_worker(self, worker_id: int, attachment: AttachScheduler) -> int:
-        """Return the change count after which the worker's inventory is needed."""
+        """Return the inventory version after which the worker must report its changes."""
         self._reported_ids.discard(worker_id)
         identity = attachment.incarnation, attachment.kv_pool
         mirror = self._mirrors.get(worker_id)

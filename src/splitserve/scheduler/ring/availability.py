@@ -131,7 +131,7 @@ class AvailabilityTracker:
         return self._detector.get_poll_age(worker_id) if is_suspect else 0.0
 
     def _find_worker_with_broken_links(self, live_ids: set[int]) -> int | None:
-        """A ring can avoid a link only by avoiding one of its ends."""
+        """Return the worker with the most stalled links, since a ring can avoid only workers."""
         counts = Counter(
             worker_id
             for link, state in self._detector.find_unhealthy_links().items()
