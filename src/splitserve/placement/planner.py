@@ -89,10 +89,8 @@ def _size_ring_pool(empty: Placement, ring: Ring, workers: Sequence[WorkerSpec])
         return not layouts or (reads_disk and block_count > target_count)
 
     if is_too_large(min_count):
-        smallest, model_bytes = (
-            min(workers),
-            sum(resize_ring_pool(empty, ring, min_count).required_bytes),
-        )
+        smallest = min(workers)
+        model_bytes = sum(resize_ring_pool(empty, ring, min_count).required_bytes)
         raise UserError(
             f"{ring.worker_count} workers have too little memory for layers of "
             f"{model_bytes / 1e6:,.1f} MB in all, with one context of "

@@ -108,10 +108,8 @@ class _RingBuilder:
         return [self._create_assignment(index, routes) for index in self._indices]
 
     def _create_host(self, index: int, shards: Set[int] | None = None) -> Host:
-        hosted, limit = (
-            self._served[index] + self._backups[index],
-            self._workers[index].memory_limit,
-        )
+        hosted = self._served[index] + self._backups[index]
+        limit = self._workers[index].memory_limit
         return Host(
             shards or frozenset(hosted),
             frozenset(list_loaded_shards(self._placement, hosted, limit)),

@@ -19,9 +19,8 @@ MAX_GAP_BYTES = 8 * 2**10  # Reading this much between two pages is cheaper than
 
 def count_aligned_pages(page_bytes: int, byte_count: int) -> int:
     """Return how many pages make about `byte_count` bytes, and a multiple of `ALIGNMENT`."""
-    return round_up(
-        max(byte_count // page_bytes, 1), ALIGNMENT // int(np.gcd(page_bytes, ALIGNMENT))
-    )
+    min_aligned_count = ALIGNMENT // int(np.gcd(page_bytes, ALIGNMENT))
+    return round_up(max(byte_count // page_bytes, 1), min_aligned_count)
 
 
 class ImageReader:

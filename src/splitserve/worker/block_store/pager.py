@@ -119,11 +119,10 @@ class Pager:
 
     async def join_split_pages(self, layer: int) -> None:
         """Read the absent tokens of each page that has grown, or is the copy of an absent page."""
-        pages, page_limit = (
-            self._pages,
-            max(self._disk.job_bytes // self.cache.layout.page_bytes, 1),
-        )
-        while len(blocks := pages.list_split_blocks(layer)[: min(page_limit, MAX_JOINED_PAGES)]):
+        pages = self._pages
+        job_page_count = max(self._disk.job_bytes // self.cache.layout.page_bytes, 1)
+        page_limit = min(job_page_count, MAX_JOINED_PAGES)
+        while len(blocks := pages.list_split_blocks(layer)[:page_limit]):
             slots, checksums = pages.slots[layer, blocks], pages.slot_checksums[layer, blocks]
             contents = await self._read_slots(layer, slots.tolist())
             for block, checksum, data in zip(

@@ -77,9 +77,8 @@ class LayerSet:
     def list_buffers(self, layers: Iterable[int]) -> list[BufferSpec]:
         """Return the distinct buffers of those `layers` that are defined, in order."""
         definitions = (self.definitions[layer] for layer in layers if layer in self.definitions)
-        return list(
-            {buffer.handle: buffer for item in definitions for buffer in item.buffers}.values()
-        )
+        buffers = {buffer.handle: buffer for item in definitions for buffer in item.buffers}
+        return list(buffers.values())
 
     def _update_targets(self) -> None:
         definitions = [self.definitions.get(layer) for layer in self.hosted]

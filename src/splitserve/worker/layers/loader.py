@@ -215,8 +215,9 @@ class LayerLoader:
 
     def _list_loads(self, layers: list[int]) -> _Jobs:
         unloaded_layers = [layer for layer in layers if layer not in self._pager.loaded_layers]
-        for layer in () if self._pager.cache.is_restoring else unloaded_layers[:MAX_KV_LOADS]:
-            yield ("load KV", layer), partial(self._pager.load_layer, layer)
+        if not self._pager.cache.is_restoring:
+            for layer in unloaded_layers[:MAX_KV_LOADS]:
+                yield ("load KV", layer), partial(self._pager.load_layer, layer)
         buffers = ((layer, item) for layer in layers for item in self._list_unloaded_buffers(layer))
         for layer, buffer in islice(buffers, MAX_BUFFER_LOADS):
             job = partial(self._weights.load_buffer, buffer, self._get_blob_sources(layer))
@@ -224,10 +225,8 @@ class LayerLoader:
         for layer in layers:
             if layer not in unloaded_layers and not self._list_unloaded_buffers(layer):
                 graph = self._layers.definitions[layer].encoded_graph
-                yield (
-                    ("register", layer),
-                    partial(asyncio.to_thread, self._device.register_graph, graph),
-                )
+                register = partial(asyncio.to_thread, self._device.register_graph, graph)
+                yield ("register", layer), register
 
     def _list_background_jobs(self) -> _Jobs:
         yield "scrub", self._scrub_disk

@@ -47,8 +47,9 @@ class LayerWeights:
         previous_handles, self._pinned_handles = self._pinned_handles, set()
         for buffer in buffers:
             self._pinned_handles.add(buffer.handle)
-            for blob in () if buffer.handle in previous_handles else buffer.blobs:
-                self._store.pin_blob(buffer.handle, blob.digest)
+            if buffer.handle not in previous_handles:
+                for blob in buffer.blobs:
+                    self._store.pin_blob(buffer.handle, blob.digest)
         for handle in previous_handles - self._pinned_handles:
             self._store.unpin_blobs(handle)
 
