@@ -139,7 +139,7 @@ class CommandExecutor:
         return Done()
 
     async def read_tensor(self, read: GetTensor) -> Data:
-        """Skips the command order, or two workers that copy from each other would deadlock."""
+        """Read a buffer outside the command order, so that mutual copies cannot deadlock."""
         _check_range("size", read.size, MAX_READ_BYTES)
         arguments = read.handle, read.offset, read.size
         return Data(await self._run_blocking(self._device.read_buffer, *arguments))

@@ -228,7 +228,7 @@ def extend_blocks(
 
 
 @_compile(_BLOCKS, _EXTENTS)
-def label_extents(blocks: Records, extents: Indices) -> tuple[NDArray[np.uint8], int]:
+def pack_extents(blocks: Records, extents: Indices) -> tuple[NDArray[np.uint8], int]:
     """Return the non-empty extents as packed ranges of their blocks' current generations.
 
     Also return their token count.

@@ -100,7 +100,7 @@ class KvCache:
         for header in plan.new_headers.values():
             self.table.replace_header(header)  # Despite a new tombstone: the data is written.
         self.table.extend_blocks(plan.layers, plan.new_extents)
-        ranges, token_count = block_rules.label_extents(self.table.blocks, plan.new_extents)
+        ranges, token_count = block_rules.pack_extents(self.table.blocks, plan.new_extents)
         return ranges.tobytes(), token_count
 
     def discard_step(self, plan: StepPlan) -> None:
@@ -255,7 +255,7 @@ class KvCache:
         extents, has_start, range_count = block_rules.select_readable(
             blocks, self.table.get_lengths(layers), absent_lengths, ranges, token_limit
         )
-        found, token_count = block_rules.label_extents(blocks, extents)
+        found, token_count = block_rules.pack_extents(blocks, extents)
         headers = [
             self.table.headers[block]
             for block, offset, count in (extents.tolist() if has_start else ())

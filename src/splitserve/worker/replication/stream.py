@@ -43,7 +43,7 @@ class _ReplicaStream:
         self._recent_acks: deque[tuple[float, int]] = deque()  # Time and offset.
 
     def add_layers(self, start: int, stop: int) -> None:
-        """Call it in ascending order."""
+        """Add a range of the replica's layers. Calls must be in ascending order of `start`."""
         if self.layer_ranges and start <= self.layer_ranges[-1].stop:
             previous = self.layer_ranges.pop()
             start, stop = previous.start, max(stop, previous.stop)

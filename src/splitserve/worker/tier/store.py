@@ -59,7 +59,7 @@ class ChainStore:
         return list(self._chains)
 
     def may_have_block(self, key: bytes) -> bool:
-        """It does no I/O, and may be called from any thread."""
+        """Return False if `key` is known to be absent. It does no I/O, and is thread-safe."""
         return not self._is_open or key in self._layer_masks
 
     def add_chain(self, tag: int, keys: Sequence[bytes]) -> list[list[int]]:
@@ -101,7 +101,7 @@ class ChainStore:
             return list(takewhile(bool, map(self._read_block, stored_keys)))
 
     def discard_index(self) -> None:
-        """Call it after an `OSError`, which may have left the index different from the files."""
+        """Have the next access rebuild the index, which an `OSError` may have left outdated."""
         self._is_open = False
 
     def _open_directory(self) -> None:
