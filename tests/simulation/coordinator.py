@@ -243,9 +243,8 @@ class SimulatedCoordinator(Process):
 
         def assign_slot():
             if connection.is_open:
-                handle = worker.core.membership.kv_pool = (
-                    f"{slot.group}.{slot.shard}" if slot else ""
-                )
+                handle = f"{slot.group}.{slot.shard}" if slot else ""
+                worker.core.fencing.set_kv_pool(handle)
                 previous_replica = worker.core.replica
                 worker.apply_provisioning(effect)
                 if slot:

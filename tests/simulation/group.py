@@ -27,7 +27,7 @@ class SchedulerConnection:
         self.coordinator.call_later(0.001, self.coordinator.handle_reset, self)
 
     def deliver_message(self, message):
-        if self.worker.core.membership.is_scheduler_allowed(self.attachment):
+        if self.worker.core.fencing.is_scheduler_allowed(self.attachment):
             self.worker.receive_control_message(self, message)
         else:
             self.reset()
@@ -110,7 +110,7 @@ class SimulatedGroup(Process):
             if (
                 worker_id not in self._connections
                 and self._world.network.can_connect(self, worker)
-                and worker.core.membership.is_scheduler_allowed(attachment)
+                and worker.core.fencing.is_scheduler_allowed(attachment)
             ):
                 if worker.connection:
                     worker.connection.reset()

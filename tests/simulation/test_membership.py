@@ -26,7 +26,7 @@ def test_takeover_sends_workers_the_members_that_they_already_have():
 
     world, member_lists = start_world(), []
     worker = world.workers[0]
-    expected = worker.core.membership.configuration.members
+    expected = worker.core.fencing.configuration.members
     receive_message, worker.receive_control_message = worker.receive_control_message, record_message
     replace_coordinator(world)
     world.check_recovery()

@@ -6,7 +6,7 @@ from splitserve.placement.replication import Replication
 from splitserve.protocol.peer import KV_RANGE
 from splitserve.scheduler.verifier import Verifier
 from splitserve.tokenlog.commit_queue import CommitQueue
-from splitserve.worker.fencing import Membership
+from splitserve.worker.fencing import FencingState
 from splitserve.worker.kv.cache import KvCache
 from tests.simulation.engine import ViolationError
 from tests.simulation.scenarios import run_seed
@@ -82,8 +82,8 @@ def remove_peer_fencing(monkeypatch):
     def find_any_sender(self, origin):
         return find_sender(self, origin) or next(iter(self.peers.values()), None)
 
-    find_sender = Membership.find_sender
-    monkeypatch.setattr(Membership, "find_sender", find_any_sender)
+    find_sender = FencingState.find_sender
+    monkeypatch.setattr(FencingState, "find_sender", find_any_sender)
 
 
 def remove_generation_check(monkeypatch):

@@ -70,7 +70,7 @@ class SimulatedWorker(Process):
 
     @property
     def origin(self):
-        return Origin(self.incarnation, self.core.membership.configuration.epoch)
+        return Origin(self.incarnation, self.core.fencing.configuration.epoch)
 
     def create_device(self):
         return HashDevice(self.create_layout())

@@ -20,7 +20,7 @@ from splitserve.protocol.worker import GetTensor, Hello, Poll, Step, StepResult
 from splitserve.rpc.connection import RemoteError
 from splitserve.rpc.frame import FrameKind, encode_frame
 from splitserve.tensor.cpu import CpuDevice
-from splitserve.worker.fencing import Membership
+from splitserve.worker.fencing import FencingState
 from splitserve.worker.peers import PeerLinks
 from splitserve.worker.server import WorkerServer
 
@@ -163,14 +163,14 @@ def send_stale_peer_data(trigger_file):
 
 def remove_peer_fencing(trigger_file):
     """Keep accepting every process that has ever been a member."""
-    find_sender, members = Membership.find_sender, {}
+    find_sender, members = FencingState.find_sender, {}
 
-    def find_present_or_former_sender(membership, origin):
-        if member := find_sender(membership, origin):
+    def find_present_or_former_sender(fencing, origin):
+        if member := find_sender(fencing, origin):
             members[origin.incarnation] = member
         return members.get(origin.incarnation)
 
-    Membership.find_sender = find_present_or_former_sender
+    FencingState.find_sender = find_present_or_former_sender
 
 
 def change_protocol_version(trigger_file):

@@ -189,7 +189,7 @@ class FakeWorker:
                     self.dispatch_event(scheduled_event)
 
     def send_to_peer(self, worker_id, message):
-        origin = Origin(self.member.incarnation, self.core.membership.configuration.epoch)
+        origin = Origin(self.member.incarnation, self.core.fencing.configuration.epoch)
         self.network.packets.append((worker_id, message, origin))
 
     def send_command(self, message):

@@ -82,7 +82,7 @@ def test_kv_of_another_shard_is_ignored(network):
 
 def test_older_or_invalid_configuration_is_ignored(network):
     worker = network.workers[0]
-    older = worker.core.membership.configuration
+    older = worker.core.fencing.configuration
     network.configure_worker(worker, [], 2)
     worker.send_command(older)
     network.configure_worker(worker, older.members, epoch=-1)

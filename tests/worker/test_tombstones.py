@@ -19,7 +19,7 @@ STEP = create_step(CHAIN, TOKENS)
 
 
 def start_term(worker, term):
-    configuration = worker.core.membership.configuration
+    configuration = worker.core.fencing.configuration
     worker.send_command(replace(configuration, version=next(generate_ids(term)), epoch=term))
 
 

@@ -157,7 +157,7 @@ class CommandExecutor:
 
     async def _read_source(self, copy: CopyTensor, start: int, size: int) -> bytes:
         read = GetTensor(copy.source, copy.source_offset + start, size)
-        if copy.peer is None or copy.peer == self._core.membership.configuration.worker_id:
+        if copy.peer is None or copy.peer == self._core.fencing.configuration.worker_id:
             return (await self.read_tensor(read)).data
         reply = await self._peers.send_request(copy.peer, read)
         if not isinstance(reply, Data) or len(reply.data) != size:

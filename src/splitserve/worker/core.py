@@ -22,7 +22,7 @@ from splitserve.protocol.worker import (
 )
 from splitserve.tensor.device import KvLayout
 from splitserve.worker.execution.step_queue import StepQueue
-from splitserve.worker.fencing import Membership
+from splitserve.worker.fencing import FencingState
 from splitserve.worker.interface import (
     Effect,
     Event,
@@ -57,7 +57,7 @@ class WorkerCore:
     """Only `handle_event` has effects. The other public methods serve the caller's requests."""
 
     def __init__(self, incarnation: int, storage: KvStorage) -> None:
-        self.membership = Membership(incarnation)
+        self.fencing = FencingState(incarnation)
         self.replica: KvReplica | None = None
         self.layers = LayerSet(_EMPTY_LAYOUT, 0)  # Those of `replica`.
         self.defect: str | None = None
@@ -65,7 +65,7 @@ class WorkerCore:
         self._incarnation = incarnation
         self._storage = storage
         self._effects: list[Effect] = []
-        self._steps = StepQueue(self._effects, self.membership, lambda: self.layers)
+        self._steps = StepQueue(self._effects, self.fencing, lambda: self.layers)
         self._probed_by: set[int] = set()
         self._empty_table = BlockTable(_EMPTY_LAYOUT, 1)  # Reported while there is no pool.
 
@@ -87,7 +87,7 @@ class WorkerCore:
 
         Return True if the worker left another cluster. The caller then frees the device's KV pool.
         """
-        has_left_cluster = self.membership.accept_hello(hello, has_coordinator=has_coordinator)
+        has_left_cluster = self.fencing.accept_hello(hello, has_coordinator=has_coordinator)
         if has_left_cluster:
             self._steps.drop_fenced_steps()
             self.detach_pool()
@@ -110,12 +110,12 @@ class WorkerCore:
         """Start to use a new pool, which has no layers until they are defined and assigned."""
         self.detach_pool()
         # Steps that were admitted for another group must not run on this pool.
-        self.membership.leave_group()
+        self.fencing.leave_group()
         self._steps.drop_fenced_steps()
         if not self.defect:
             cache = KvCache(self._storage, handle, layout, self._empty_table.change_count)
             self.layers = LayerSet(layout, self._storage.memory_limit)
-            self.replica = KvReplica(self._effects, self.membership, cache)
+            self.replica = KvReplica(self._effects, self.fencing, cache)
 
     def list_blocks(self, request: ListBlocks) -> BlockList:
         if self.replica is None or self.replica.cache.is_restoring:
@@ -172,7 +172,7 @@ class WorkerCore:
                 pass  # The checks need the whole device, so the caller runs them.
 
     def _apply_peer_message(self, message: PeerMessage, origin: Origin, now: float) -> None:
-        sender = self.membership.find_sender(origin)
+        sender = self.fencing.find_sender(origin)
         if sender is None:
             return
         match message:
@@ -192,11 +192,11 @@ class WorkerCore:
             self._effects.append(LoadLayers())
 
     def _apply_configuration(self, configuration: Configure) -> None:
-        is_newer = configuration.version > self.membership.configuration.version
+        is_newer = configuration.version > self.fencing.configuration.version
         if not is_newer or not 0 <= configuration.epoch <= _MAX_EPOCH:
             return
-        previous = self.membership.configuration
-        self.membership.set_configuration(configuration)
+        previous = self.fencing.configuration
+        self.fencing.set_configuration(configuration)
         self._steps.drop_fenced_steps()
         if self.replica:
             self.replica.update_peers()
@@ -215,7 +215,7 @@ class WorkerCore:
         pending_steps = self._steps.list_pending_steps()
         report = Report(
             poll_id=poll.poll_id,
-            configuration_version=self.membership.configuration.version,
+            configuration_version=self.fencing.configuration.version,
             change_count=0 if is_restoring else table.change_count,
             block_states=table.encode_states(changed_blocks),
             headers=table.list_new_headers(changed_blocks, poll.since) if is_inventory else None,
@@ -234,5 +234,5 @@ class WorkerCore:
         )
         self._probed_by.clear()
         self._effects.append(SendToCoordinator(report))
-        for worker_id in sorted(self.membership.peers.keys() & poll.probe):
+        for worker_id in sorted(self.fencing.peers.keys() & poll.probe):
             self._effects.append(SendToPeer(worker_id, Ping()))

@@ -11,12 +11,12 @@ _UNCONFIGURED = Configure(
 )
 
 
-class Membership:
+class FencingState:
     def __init__(self, incarnation: int) -> None:
         self.configuration = _UNCONFIGURED
         self.peers: dict[int, Member] = {}  # By worker id. Empty while this worker is fenced.
-        self.kv_pool = ""  # The handle that the coordinator last asked for.
-        self.attachment = AttachScheduler(0, 0, "")  # The last one accepted.
+        self._kv_pool = ""  # The handle that the coordinator last asked for.
+        self._attachment = AttachScheduler(0, 0, "")  # The last one accepted.
         self._incarnation = incarnation
         self._hello: Hello | None = None
         self._own_member: Member | None = None
@@ -36,7 +36,7 @@ class Membership:
                     f"coordinator of cluster {previous.cluster_id!r}"
                 )
             self.set_configuration(_UNCONFIGURED)
-            self.kv_pool = ""
+            self._kv_pool = ""
         elif (hello.term, hello.nonce) != (previous.term, previous.nonce):
             epoch = max(previous.term, self.configuration.epoch)
             if hello.term <= epoch:
@@ -44,13 +44,27 @@ class Membership:
         self._hello = hello
         return is_other_cluster
 
+    def set_kv_pool(self, handle: str) -> None:
+        self._kv_pool = handle
+
+    def accept_scheduler(self, attachment: AttachScheduler) -> bool:
+        """Record the scheduler's `attachment`, or return False to refuse it."""
+        if not self.is_scheduler_allowed(attachment):
+            return False
+        self._attachment = attachment
+        return True
+
+    def is_scheduler_current(self) -> bool:
+        """Return whether the last accepted scheduler still has this worker's term and KV pool."""
+        return self.is_scheduler_allowed(self._attachment)
+
     def is_scheduler_allowed(self, attachment: AttachScheduler) -> bool:
         """Groups use the same block generations, so a late message must not reach another's KV."""
         term = self._hello.term if self._hello else -1
-        expected = AttachScheduler(term, self._incarnation, self.kv_pool, attachment.epoch)
-        is_same_role = replace(self.attachment, epoch=attachment.epoch) == attachment
+        expected = AttachScheduler(term, self._incarnation, self._kv_pool, attachment.epoch)
+        is_same_role = replace(self._attachment, epoch=attachment.epoch) == attachment
         return attachment == expected and not (
-            is_same_role and attachment.epoch < self.attachment.epoch
+            is_same_role and attachment.epoch < self._attachment.epoch
         )
 
     def set_configuration(self, configuration: Configure) -> None:

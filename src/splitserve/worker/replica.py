@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from splitserve.protocol.peer import KvAck, KvAppend, KvPayload, KvRead, KvReadReply
 from splitserve.protocol.worker import BlockCommand, CopyBlocks, DropBlocks, FetchBlocks, Member
 from splitserve.rpc.pacing import MAX_REQUEST_BYTES
-from splitserve.worker.fencing import Membership
+from splitserve.worker.fencing import FencingState
 from splitserve.worker.interface import (
     Effect,
     Origin,
@@ -18,16 +18,16 @@ from splitserve.worker.replication.stream import KvStreamer
 
 
 class KvReplica:
-    def __init__(self, effects: list[Effect], membership: Membership, cache: KvCache) -> None:
+    def __init__(self, effects: list[Effect], fencing: FencingState, cache: KvCache) -> None:
         self.cache = cache
         self.streamer = KvStreamer(effects, cache)
         self.fetcher = KvFetcher(effects, cache)
         self._effects = effects
-        self._membership = membership
+        self._fencing = fencing
 
     def update_peers(self) -> None:
-        peers = self._membership.peers
-        self.streamer.set_replicas(self._membership.configuration.replicas, peers)
+        peers = self._fencing.peers
+        self.streamer.set_replicas(self._fencing.configuration.replicas, peers)
         self.fetcher.retain_sources(peers.values())
 
     def handle_command(self, command: BlockCommand, now: float) -> None:
@@ -42,7 +42,7 @@ class KvReplica:
                 blocks = [block for block, _ in dropped]
                 cache.schedule_change(lambda: cache.drop_blocks(dropped), blocks)
             case FetchBlocks() if cache.has_layers(command.layers):
-                source = self._membership.peers.get(command.source)
+                source = self._fencing.peers.get(command.source)
                 self.fetcher.replace_queue(source, range(*command.layers), command.blocks, now)
 
     def handle_peer_message(
@@ -66,7 +66,7 @@ class KvReplica:
                 self.fetcher.handle_reply(sender, message, now)
 
     def handle_unreachable(self, worker_id: int) -> None:
-        if peer := self._membership.peers.get(worker_id):
+        if peer := self._fencing.peers.get(worker_id):
             self.streamer.handle_unreachable(peer)
             self.fetcher.handle_unreachable(peer)
 
@@ -86,7 +86,7 @@ class KvReplica:
 
     def _schedule_write(self, payload: KvPayload, origin: Origin) -> None:
         def write_payload() -> None:
-            if self._membership.find_sender(origin):  # It may be fenced while the write waits.
+            if self._fencing.find_sender(origin):  # It may be fenced while the write waits.
                 self.cache.write_payload(self._remove_dropped_headers(payload, origin.epoch))
 
         self.cache.schedule_write(write_payload, payload)

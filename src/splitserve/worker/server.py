@@ -204,7 +204,7 @@ class WorkerServer:
         elif self._may_control(connection) and isinstance(message, ControlMessage):
             self._dispatch_event(message)
             if isinstance(message, Configure):
-                self._apply_membership()
+                self._apply_configuration()
             elif isinstance(message, Scrub):
                 self._scrubber.request_scrub()
             elif isinstance(message, TierCommand):
@@ -228,12 +228,12 @@ class WorkerServer:
 
     def _may_control(self, connection: Connection) -> bool:
         if connection is self._scheduler:
-            return self._core.membership.is_scheduler_allowed(self._core.membership.attachment)
+            return self._core.fencing.is_scheduler_current()
         return connection is self._control
 
     def _attach_scheduler(self, connection: Connection, envelope: Envelope) -> None:
-        if self._core.membership.is_scheduler_allowed(envelope.message):
-            self._scheduler, self._core.membership.attachment = connection, envelope.message
+        if self._core.fencing.accept_scheduler(envelope.message):
+            self._scheduler = connection
             connection.send_reply(envelope.request_id, Done())
         else:
             reason = "the worker has restarted, or has another term or KV pool"
@@ -249,12 +249,12 @@ class WorkerServer:
         self._storage.detach_pool()
         self._directory.delete_kv()  # It may hold KV that was computed wrongly.
 
-    def _apply_membership(self) -> None:
-        membership = self._core.membership
-        configuration = membership.configuration
+    def _apply_configuration(self) -> None:
+        fencing = self._core.fencing
+        configuration = fencing.configuration
         self._endpoint.epoch = configuration.epoch
         replica_ids = [target.worker_id for target in configuration.replicas]
-        self._peers.set_members(membership.peers, replica_ids + configuration.successors)
+        self._peers.set_members(fencing.peers, replica_ids + configuration.successors)
 
     # Requests
 
@@ -300,12 +300,12 @@ class WorkerServer:
             if self._lease.grant_to(self._cluster_id):
                 asyncio.get_running_loop().run_in_executor(None, self._lease.store_holder)
             if isinstance(request, SetKvPool):
-                self._core.membership.kv_pool = request.handle
+                self._core.fencing.set_kv_pool(request.handle)
             return partial(self._executor.execute_command, request, connection)
         if isinstance(request, ReadBlob):  # It changes nothing, and may come from any group.
             return partial(self._executor.execute_command, request, connection)
         origin = Origin(envelope.incarnation, envelope.epoch)
-        if isinstance(request, GetTensor) and self._core.membership.find_sender(origin):
+        if isinstance(request, GetTensor) and self._core.fencing.find_sender(origin):
             return partial(self._executor.read_tensor, request)
         raise CommandError(
             f"{type(request).__name__} is not allowed on this connection: device commands need "
@@ -323,7 +323,7 @@ class WorkerServer:
         if self._control is not connection:
             logger.info("accepted the coordinator of term %d", hello.term)
         self._control, self._cluster_id = connection, hello.cluster_id
-        self._apply_membership()
+        self._apply_configuration()
         return has_left_cluster
 
     async def _answer_hello(self, connection: Connection, has_left_cluster: bool) -> WorkerInfo:

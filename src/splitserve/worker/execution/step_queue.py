@@ -20,7 +20,7 @@ from splitserve.tensor.device import Batch, DeviceError
 from splitserve.worker.execution.chained_steps import ChainedSteps
 from splitserve.worker.execution.constraints import Constraints
 from splitserve.worker.execution.sampling_records import SamplingRecords, UnknownRecordError
-from splitserve.worker.fencing import Membership
+from splitserve.worker.fencing import FencingState
 from splitserve.worker.interface import (
     Effect,
     Origin,
@@ -67,14 +67,14 @@ class _SubmittedStep(NamedTuple):
 
 class StepQueue:
     def __init__(
-        self, effects: list[Effect], membership: Membership, get_layers: Callable[[], LayerSet]
+        self, effects: list[Effect], fencing: FencingState, get_layers: Callable[[], LayerSet]
     ) -> None:
         self.step_count = 0
         self.overrun_count = 0
         self.constraints = Constraints(effects)
         self._sampling_records = SamplingRecords()
         self._effects = effects
-        self._membership = membership
+        self._fencing = fencing
         self._get_layers = get_layers
         self._chained = ChainedSteps()
         self._waiting: deque[_WaitingStep] = deque()
@@ -87,13 +87,13 @@ class StepQueue:
         self._finished: deque[tuple[FinishedStep, float]] = deque(maxlen=MAX_FINISHED_STEPS)
 
     def add_step(self, step: Step, origin: Origin | None, now: float) -> None:
-        if not self._membership.is_step_allowed(step, origin):
+        if not self._fencing.is_step_allowed(step, origin):
             return
         if origin or not step.is_chainable or self._chained.claim_step(step):
             self._enqueue_step(step, origin, now)
 
     def add_chained_step(self, chained: ChainedStep, now: float) -> None:
-        if self._membership.is_step_allowed(chained.step, None):
+        if self._fencing.is_step_allowed(chained.step, None):
             for step in self._chained.add_chained_step(chained):
                 self._enqueue_step(step, None, now)
 
@@ -117,7 +117,7 @@ class StepQueue:
     def drop_fenced_steps(self) -> None:
         self._chained.discard_inputs()
         self._unpinged_ids.clear()
-        is_allowed = self._membership.is_step_allowed
+        is_allowed = self._fencing.is_step_allowed
         self._waiting = deque(item for item in self._waiting if is_allowed(item.step, item.origin))
 
     def submit_steps(self, replica: KvReplica | None, now: float) -> None:
@@ -156,7 +156,7 @@ class StepQueue:
         elif not replica.cache.table.hosted_layers.issuperset(stage.layers):
             replica.cache.discard_step(plan)
             self._reject_absent_stage(step, stage)
-        elif replica is current_replica and self._membership.is_step_allowed(step, origin):
+        elif replica is current_replica and self._fencing.is_step_allowed(step, origin):
             self._forward_step(submitted, result.outputs, now)
             return True
         else:
@@ -227,7 +227,7 @@ class StepQueue:
         route, next_index = step.route, step.stage_index + 1
         while next_index < len(route) and route[next_index] == route[step.stage_index]:
             next_index += 1
-        boundaries = self._membership.configuration.shard_boundaries
+        boundaries = self._fencing.configuration.shard_boundaries
         return _Stage(range(boundaries[step.stage_index], boundaries[next_index]), next_index)
 
     def _is_mask_due(self, waiting: _WaitingStep) -> bool:
