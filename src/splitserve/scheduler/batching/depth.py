@@ -17,9 +17,9 @@ WAIT_WEIGHT = 2  # Of the steps' time in the queues, relative to that on the dev
 ADJUSTMENT_GAIN = 0.7  # An exponent: the load grows faster than the depth, and is noisy.
 MIN_GROWTH = 0.9  # A paused worker's queue is no evidence about the depth.
 MAX_GROWTH = 1.15
-MIN_DEPTH_PER_SHARD = 2 / 3  # Few steps saturate a slower shard, such as one with a large head.
-DEFAULT_DEPTH_PER_SHARD = 4 / 3  # One step per device, and a third more for the links.
-MAX_DEPTH_PER_SHARD = 2
+MIN_DEPTH_PER_STAGE = 2 / 3  # Few steps saturate a slower stage, such as one with a large head.
+DEFAULT_DEPTH_PER_STAGE = 4 / 3  # One step per device, and a third more for the links.
+MAX_DEPTH_PER_STAGE = 2
 MIN_DECODE_SHARE = 0.75
 
 
@@ -29,10 +29,10 @@ class _Sample(NamedTuple):
 
 
 class PipelineDepth:
-    def __init__(self, clock: Clock, shard_count: int, fixed_depth: int | None) -> None:
-        self.value = self._default_value = fixed_depth or shard_count * DEFAULT_DEPTH_PER_SHARD
-        self._min_value = fixed_depth or shard_count * MIN_DEPTH_PER_SHARD
-        self._max_value = fixed_depth or shard_count * MAX_DEPTH_PER_SHARD
+    def __init__(self, clock: Clock, stage_count: int, fixed_depth: int | None) -> None:
+        self.value = self._default_value = fixed_depth or stage_count * DEFAULT_DEPTH_PER_STAGE
+        self._min_value = fixed_depth or stage_count * MIN_DEPTH_PER_STAGE
+        self._max_value = fixed_depth or stage_count * MAX_DEPTH_PER_STAGE
         self._clock = clock
         self._timer = IntervalTimer(clock, ADJUSTMENT_INTERVAL_S)
         self._samples: defaultdict[int, list[_Sample]] = defaultdict(list)  # By worker id.
@@ -40,7 +40,7 @@ class PipelineDepth:
         self._step_count = self._row_count = self._output_count = 0
 
     def discard_reduction(self) -> None:
-        """Call it when the device whose queue has lowered the depth leaves the routes."""
+        """Restore the default depth, once the device whose queue lowered it leaves the routes."""
         self.value = max(self.value, self._default_value)
         self._samples.clear()
         self._wait_s = 0.0

@@ -8,7 +8,7 @@ from splitserve.clock import Clock
 from splitserve.protocol.worker import Report
 
 LATENCY_FACTOR = 4
-DEVICE_TIME_FACTOR = 8  # Per shard. A step may queue behind abandoned steps on each device.
+DEVICE_TIME_FACTOR = 8  # Per stage. A step may queue behind abandoned steps on each device.
 NO_PROGRESS_OUTAGE = "the workers answer polls but complete no steps; check their links"
 
 
@@ -19,11 +19,11 @@ class ProgressMonitor:
     report, so neither a long prompt nor a slow model is a stall.
     """
 
-    def __init__(self, clock: Clock, shard_count: int) -> None:
+    def __init__(self, clock: Clock, stage_count: int) -> None:
         self.is_stalled = False  # Only `record_progress` clears it.
         self.timeout_s = clock.timeouts.group_progress_s
         self._clock = clock
-        self._shard_count = shard_count
+        self._stage_count = stage_count
         self._updated_at = clock.now
         self._waited_s = 0.0
         self._max_device_time_s = 0.0  # Of one step, since the last progress.
@@ -49,7 +49,7 @@ class ProgressMonitor:
         self.timeout_s = max(
             self._clock.timeouts.group_progress_s,
             LATENCY_FACTOR * step_latency_s,
-            DEVICE_TIME_FACTOR * self._shard_count * self._max_device_time_s,
+            DEVICE_TIME_FACTOR * self._stage_count * self._max_device_time_s,
         )
         if self._waited_s > self.timeout_s:
             self.is_stalled = True
