@@ -190,7 +190,7 @@ def create_tokens(tag, start, end):
 class Coordinator:
     """Runs a `TokenLog` and records what its listener receives."""
 
-    def __init__(self, store, election, retention_s, prefetched=None):
+    def __init__(self, store, election, retention_s, follower=None):
         self.store = store
         self.leadership = election.leadership
         self._writer = election.writer
@@ -198,7 +198,7 @@ class Coordinator:
         self.committed_count = 0
         self.expired_tags = []
         self.loaded_tags = set()
-        self.log = TokenLog(store, election, self, retention_s, prefetched)
+        self.log = TokenLog(store, election, self, retention_s, follower)
         self.task = asyncio.create_task(self.log.run())
 
     def handle_commit(self, entry_count, deferred_tags):
@@ -251,10 +251,9 @@ class Coordinator:
 
 
 @contextlib.asynccontextmanager
-async def run_coordinator(store, retention_s=3600, prefetcher=None):
+async def run_coordinator(store, retention_s=3600):
     election = await asyncio.wait_for(win_election(store, "node"), TIMEOUT_S)
-    prefetched = prefetcher and prefetcher.take_cache(election.leadership.previous_nonce)
-    coordinator = Coordinator(store, election, retention_s, prefetched)
+    coordinator = Coordinator(store, election, retention_s)
     try:
         yield coordinator
     finally:
