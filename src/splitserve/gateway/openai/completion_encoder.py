@@ -9,7 +9,7 @@ from splitserve.gateway.errors import ApiError, Json
 from splitserve.gateway.sessions.ids import format_call_id, format_completion_id
 from splitserve.gateway.sessions.metadata import get_prompt_ids
 from splitserve.gateway.sessions.operations import Choice
-from splitserve.gateway.sessions.reader import BATCH_SIZE, SessionReader
+from splitserve.gateway.sessions.reader import BATCH_SIZE, SessionReader, count_usage
 
 END_POSITION = "end"  # In the event id of several choices: this choice's final chunk was sent.
 LOGPROB_BATCH_SIZE = 16  # Tokens formatted in one turn of the event loop.
@@ -181,11 +181,7 @@ class CompletionEncoder:
             parent["prompt_token_ids"] = get_prompt_ids(request).tolist()
 
     def _build_usage(self) -> Json:
-        # As at OpenAI, each prompt counts once.
-        first_readers = self._readers[:: self._metadata.choice_count // self._metadata.prompt_count]
-        prompt_length = sum(reader.prompt_length for reader in first_readers)
-        cached_count = sum(reader.snapshot.cached_token_count for reader in first_readers)
-        token_count = sum(reader.position for reader in self._readers)
+        prompt_length, cached_count, token_count = count_usage(self._readers)
         return {
             "prompt_tokens": prompt_length,
             "completion_tokens": token_count,

@@ -27,7 +27,7 @@ from splitserve.gateway.sessions.ids import (
     parse_completion_id,
 )
 from splitserve.gateway.sessions.metadata import get_metadata
-from splitserve.gateway.sessions.reader import SessionReader
+from splitserve.gateway.sessions.reader import SessionReader, count_usage
 from splitserve.gateway.sessions.subscription import Subscription
 from splitserve.model.tokenizer import Tokenizer
 from splitserve.protocol.session import (
@@ -83,14 +83,11 @@ async def _wait_for_texts(choices: Sequence[Choice]) -> list[str]:
 def _record_usage(record: AuditRecord, choices: Sequence[Choice]) -> None:
     readers = [choice.reader for choice in choices]
     metadata, session = readers[0].metadata, readers[0].snapshot.request
-    prompt_readers = readers[:: metadata.choice_count // metadata.prompt_count]
     record.id = format_completion_id(session.session_id, len(choices))
     if metadata.response:
         record.id = format_response_id(session.session_id)
     record.user = session.user or None
-    record.prompt_tokens = sum(reader.prompt_length for reader in prompt_readers)
-    record.cached_tokens = sum(reader.snapshot.cached_token_count for reader in prompt_readers)
-    record.completion_tokens = sum(reader.position for reader in readers)
+    record.prompt_tokens, record.cached_tokens, record.completion_tokens = count_usage(readers)
     if all(reader.finish_reason and not reader.has_unread_tokens for reader in readers):
         record.finish_reason = readers[0].finish_reason
 

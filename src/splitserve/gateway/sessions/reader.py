@@ -1,5 +1,6 @@
 """Reads a session's tokens as text."""
 
+from collections.abc import Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -16,6 +17,12 @@ class CallDelta(NamedTuple):
     call_index: int
     name: str | None  # Only in a call's first delta.
     arguments: str
+
+
+class TokenUsage(NamedTuple):
+    prompt_tokens: int
+    cached_tokens: int
+    completion_tokens: int
 
 
 class SessionReader:
@@ -98,3 +105,14 @@ class SessionReader:
         if self.snapshot.pause_reason is None or self.has_unread_tokens:
             return {}
         return {"status": "paused", "reason": self.snapshot.pause_reason}
+
+
+def count_usage(readers: Sequence[SessionReader]) -> TokenUsage:
+    """Sum the tokens of a completion's choices. As at OpenAI, each prompt counts once."""
+    metadata = readers[0].metadata
+    prompt_readers = readers[:: metadata.choice_count // metadata.prompt_count]
+    return TokenUsage(
+        prompt_tokens=sum(reader.prompt_length for reader in prompt_readers),
+        cached_tokens=sum(reader.snapshot.cached_token_count for reader in prompt_readers),
+        completion_tokens=sum(reader.position for reader in readers),
+    )
