@@ -38,14 +38,14 @@ class KeyStore:
                 raise UserError(f"--api-key-file {path} has no keys")
 
     def find_key(self, secret: str) -> ApiKey | None:
-        """The time of the lookup depends on a digest, so it reveals nothing of any key."""
+        """Look up `secret` by its digest, so that the time taken reveals nothing of any key."""
         return self._keys.get(hash_key(secret))
 
     def get_name(self, tenant: str) -> str:
         return self._keys[tenant].name if tenant in self._keys else format_key_id(tenant)
 
     def list_tenant_prefixes(self, name: str) -> list[str]:
-        """`name` may also be a key id, which identifies a key that has been revoked."""
+        """Return the tenants of the keys with `name`. A key id also finds a revoked key."""
         if match := KEY_ID_PATTERN.fullmatch(name):
             return [match[1]]
         return [key.tenant for key in (*self._keys.values(), ANONYMOUS_KEY) if key.name == name]

@@ -78,7 +78,7 @@ class RequestScope(contextlib.ExitStack[bool | None]):
         self.body = bytes(body)
 
     def release_body(self) -> None:
-        """Call it once `body` is parsed, if the response can take long."""
+        """Free `body` and its share of the limits, without waiting for a long response."""
         self.body = b""
         self._body_resources.close()
 

@@ -19,7 +19,7 @@ class FairThreadPool:
         self._semaphore = FairSemaphore(thread_count, thread_count // 2)
 
     async def run_call(self, tenant: str, function: Callable[[], _Result]) -> _Result:
-        """A running call cannot be cancelled, so it counts until it returns."""
+        """Run `function` in a thread. Even if cancelled, it counts until it returns."""
         permit = await self._semaphore.acquire_permit(tenant)
 
         def release_thread(future: asyncio.Future[_Result]) -> None:

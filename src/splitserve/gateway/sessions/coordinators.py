@@ -323,9 +323,9 @@ def _send_batches(connection: Connection, requests: list[Query]) -> None:
 
 
 def _list_unreachable_workers(status: ClusterStatus) -> list[str]:
-    """Return their addresses, or none while some group has a reachable copy of every shard."""
+    """Return their addresses, or none if a group has a reachable replica of every shard."""
     addresses = {w.name: w.address for w in status.workers if not w.is_reachable}
-    if status.state == "unavailable" or not addresses:  # A reachable copy may be unfit to serve.
+    if status.state == "unavailable" or not addresses:  # A reachable replica may be unusable.
         return list(addresses.values())
     shards = [shard for shard in status.shards if addresses.keys() >= set(shard.workers)]
     if {shard.group for shard in shards} != {shard.group for shard in status.shards}:

@@ -52,7 +52,10 @@ class Choice:
     reported_pause_reason: str | None = None
 
     def close_if_finished(self) -> bool:
-        """Call it when no token is unread. Raises the `ApiError` of a failed session."""
+        """Close the subscription and return True if the session has ended.
+
+        Call it when no token is unread. Raises the `ApiError` of a failed session.
+        """
         if finish_reason := self.reader.finish_reason:
             self.subscription.finish_session(finish_reason)
         elif self.subscription.error is not None:

@@ -113,7 +113,7 @@ class Subscription:
         return self._feed.error is None
 
     async def _wait_for_position(self, position: int) -> None:
-        """Also return if the feed fails."""
+        """Wait until the feed has `position` tokens, or fails."""
         changed = asyncio.Event()
         self.on_change = changed.set
         while self._feed.error is None and not self._feed.has_position(position):
