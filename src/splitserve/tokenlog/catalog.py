@@ -124,7 +124,7 @@ class Catalog:
     def pop_expired_tags(
         self, now: float, limit: int, is_in_use: Callable[[int], bool]
     ) -> list[int]:
-        """The caller must remove the returned sessions."""
+        """Return up to `limit` expired sessions that are unused. The caller must remove them."""
         heap = self._expiry_heap
         tags: list[int] = []
         for _ in range(MAX_EXPIRY_CHECK_COUNT):

@@ -83,6 +83,9 @@ async def _wait_for_transfer(should_take_over: Callable[[], bool]) -> None:
 
 
 async def _wait_for_collector(store: LogStore) -> None:
-    """These reads also make a standby of another format version fail before it is needed."""
+    """Return once another cluster's orphan collector leads the log.
+
+    These reads also make a standby of another format version fail before it is needed.
+    """
     while not ((leader := await read_leader_record(store)) and leader.is_collector):
         await asyncio.sleep(RECORD_POLL_INTERVAL_S)

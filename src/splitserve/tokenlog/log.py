@@ -295,8 +295,10 @@ class TokenLog:
         return follower if follower and follower.is_same_history(self._leader) else None
 
     def _reuse_followed_sessions(self, tail: SegmentMap) -> dict[int, StoredSession]:
-        follower, sessions = self._get_valid_follower(), {}
-        for session in follower.complete_sessions(tail) if follower else ():
+        if (follower := self._get_valid_follower()) is None:
+            return {}
+        sessions = {}
+        for session in follower.complete_sessions(tail):
             # A later batch record would have recorded the session's removal.
             self._catalog.record_lookup(session.index.tag, copy.copy(session.index))
             if not session.output.finish_reason and (stored := session.copy_state()):
@@ -345,7 +347,7 @@ class TokenLog:
     async def _read_in_groups(
         self, items: Sequence[ItemT], read_group: Callable[[Sequence[ItemT]], Awaitable[ResultT]]
     ) -> list[ResultT]:
-        """A retry repeats a whole group, because its revision may have been compacted."""
+        """Read `items` in groups. A retry repeats a whole group, at a current revision."""
 
         async def read_with_retries(group: Sequence[ItemT]) -> ResultT:
             async with self._read_semaphore:
@@ -360,7 +362,7 @@ class TokenLog:
     async def _scan_prefix(
         self, prefix: bytes, page_size: int, keys_only: bool = False
     ) -> AsyncIterator[Item]:
-        """Each page is read at the latest committed revision."""
+        """Yield the items under `prefix`. Each page is read at the latest committed revision."""
 
         def read_page() -> Awaitable[list[list[Item]]]:
             return self._create_reader().read_ranges([key_range])

@@ -23,11 +23,9 @@ def pack_tokens(tokens: TokensAppended) -> list[bytes]:
     if not tokens.tags:
         return []
     rows = np.empty(len(tokens.tags), TOKEN_ROW)
-    rows["tag"], rows["position"], rows["token_id"] = (
-        tokens.tags,
-        tokens.positions,
-        tokens.token_ids,
-    )
+    rows["tag"] = tokens.tags
+    rows["position"] = tokens.positions
+    rows["token_id"] = tokens.token_ids
     content = rows.tobytes()
     planes = (content[index :: TOKEN_ROW.itemsize] for index in range(TOKEN_ROW.itemsize))
     return [plane[:1] if plane == plane[:1] * len(plane) else plane for plane in planes]

@@ -213,7 +213,7 @@ class Replica:
                     del self._buffered_entries[next(iter(self._buffered_entries))]
 
     def _apply_entries(self, entries: Sequence[Entry], now: float) -> None:
-        """No sync is needed, because a quorum has stored each of the committed `entries`."""
+        """Apply committed `entries` in order. A quorum has stored them, so no sync is needed."""
         successors = self._buffered_entries | {entry.previous: entry for entry in entries}
         while not self._damage and (entry := successors.get(self.state.applied)):
             self._history.add_entry(entry, self._database.apply_entry(entry), now)

@@ -96,9 +96,8 @@ class ReplicaThread:
                     replica.finish_batch(now)
                     self.used_bytes = replica.maintenance.used_bytes
                     self.reusable_bytes = replica.maintenance.reusable_bytes
-                timeout_s = (
-                    0 if replica.serve_next_query(now) else max(tick_at - time.monotonic(), 0)
-                )
+                has_served = replica.serve_next_query(now)
+                timeout_s = 0 if has_served else max(tick_at - time.monotonic(), 0)
                 self._publish_output(replica.get_status())
 
     def _publish_output(self, status: ReplicaStatus) -> None:
