@@ -29,6 +29,7 @@ None of the rejected options was built, so they have no measurements.
 | Renaming `format-v1` to `format-v2` is a node's commit point | 0.1.0 could start the sealed etcd beside a journal that has newer data |
 | A journal node answers 410 on its peer port | The last node would wait forever for an etcd quorum that has left. So would a directory restored from before the migration |
 | An empty node asks its peers before it starts a store | It would start an empty journal, and the other two would take that as the end of the migration |
+| Three empty nodes start the journal only with `--create` | After a start with no volumes mounted, each corrected node saw a journal peer and skipped its copy. All three ended in version 2 with an empty journal and advised `--create`, after which etcd's files would be erased |
 
 A first design let an empty node start the journal at once and return to etcd if a peer ran it. After a
 total restart with one directory from before the migration, two intact nodes that were still opening their

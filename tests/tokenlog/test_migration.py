@@ -6,6 +6,7 @@ MIGRATION_SEED_COUNT=N runs N crash schedules.
 import itertools
 import os
 import random
+from functools import partial
 
 import msgspec
 import pytest
@@ -110,6 +111,25 @@ async def test_migration_survives_a_crash_in_every_phase(cluster, seed):
         await wait_until(lambda paths=paths: any(path.exists() for path in paths))
         cluster.kill_nodes(*victims)
         start_upgraded_nodes(cluster, *victims)
+    await assert_migration_completes(cluster, expected_contents)
+
+
+async def test_start_on_empty_directories_does_not_prevent_the_migration(cluster):
+    """The first start has no volumes mounted, and the operator corrects one node at a time."""
+    expected_contents = await populate_logs(cluster)
+    cluster.kill_nodes(*NAMES)
+    for name in NAMES:
+        (cluster.directory / name).rename(cluster.directory / f"{name}.volume")
+        (cluster.directory / f"{name}.log").unlink()
+    start_upgraded_nodes(cluster, *NAMES)
+    await wait_until(lambda: all("with --create" in cluster.read_output(name) for name in NAMES))
+    for name in NAMES:
+        cluster.kill_nodes(name)
+        cluster.wipe_directory(name)
+        (cluster.directory / f"{name}.volume").rename(cluster.directory / name)
+        (cluster.directory / f"{name}.log").unlink()
+        start_upgraded_nodes(cluster, name)
+        await wait_until(partial(cluster.read_output, name))
     await assert_migration_completes(cluster, expected_contents)
 
 

@@ -79,7 +79,7 @@ async def _prepare_journal(
                     f"--dir {config.directory} holds a log on etcd, but another node runs the "
                     "journal; to replace that journal, stop the other nodes and empty their --dir"
                 )
-        elif not directory.etcd.is_empty() or await _do_peers_use_etcd(session, config):
+        elif not directory.etcd.is_empty() or await _do_peers_use_etcd(session, config, mode):
             await wait_for_first(
                 _run_etcd(config, directory, mode),
                 Migration(config, directory, client).run(),
@@ -91,8 +91,14 @@ async def _prepare_journal(
     return StartMode.CREATE if may_create else StartMode.NORMAL
 
 
-async def _do_peers_use_etcd(session: aiohttp.ClientSession, config: MemberConfig) -> bool:
-    """An empty directory does not show which store the other nodes use."""
+async def _do_peers_use_etcd(
+    session: aiohttp.ClientSession, config: MemberConfig, mode: StartMode
+) -> bool:
+    """An empty directory does not show which store the other nodes use.
+
+    Only `StartMode.CREATE` may start the first journal, because a node that returns with etcd's
+    data takes any journal peer as proof that the migration has ended.
+    """
     await wait_for_ports(config)
     warning_time = time.monotonic() + WARNING_INTERVAL_S
     async with peers.serve_state(config, peers.Stopped(None)):
@@ -101,18 +107,22 @@ async def _do_peers_use_etcd(session: aiohttp.ClientSession, config: MemberConfi
             if any(state and state.has_history for state in states.values()):
                 return True
             missing_names = ", ".join(name for name, state in states.items() if state is None)
-            if not missing_names:
+            if not missing_names and mode is StartMode.CREATE:
                 break
             if time.monotonic() > warning_time:
                 warning_time = time.monotonic() + WARNING_INTERVAL_S
-                logger.warning(
-                    "%s has no data, and gets no response from the peer port of %s. Start the "
-                    "missing nodes, with an empty --dir if necessary",
-                    config.name,
-                    missing_names,
-                )
+                logger.warning(_describe_missing_data(config.name, missing_names))
             await asyncio.sleep(POLL_INTERVAL_S)
     return False
+
+
+def _describe_missing_data(name: str, missing_names: str) -> str:
+    if not missing_names:
+        return "no node has data. Check --dir, or start a new cluster's nodes once with --create"
+    return (
+        f"{name} has no data, and gets no response from the peer port of {missing_names}. Start "
+        "the missing nodes, with an empty --dir if necessary"
+    )
 
 
 async def _wait_for_journal_peer(session: aiohttp.ClientSession, config: MemberConfig) -> None:
