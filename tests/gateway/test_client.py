@@ -18,12 +18,15 @@ from tests.gateway.helpers import run_command, start_command
 from tests.helpers import TIMEOUT_S, wait_until
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGINT])
+@pytest.mark.parametrize(
+    "signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGINT, signal.SIGTERM]
+)
 async def test_stream_continues_after_its_gateway_fails(harness, tmp_path, signal_number):
     harness.log.position_limit = 5
     key_file = tmp_path / "keys"
     key_file.write_text("# comment\nalpha\n\nbeta\n")
     arguments = ["--model", "synthetic:tiny", "--coordinator", harness.active.address, "--port", 0]
+    arguments += ["--drain-timeout", 0.2]  # The stream cannot end before the process has exited.
     async with start_command("gateway", *arguments, "--api-key-file", key_file) as process:
         url = re.search(r"http://\S+", (await process.stderr.readline()).decode())[0]
         async with AsyncClient([url, harness.start_gateway(api_keys=["beta"])], "beta") as client:

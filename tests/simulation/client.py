@@ -53,7 +53,6 @@ class SimulatedClient(Process):
         self._history = []
         self._received, self._expected = [], []
         self._token_at = None
-        self._is_resuming = False
         self._is_paused = False
         self.call_later(self._rng.uniform(0, 0.3), self.start_turn)
 
@@ -94,8 +93,7 @@ class SimulatedClient(Process):
                     self._known_digest = hash_request(item.request)
                 known_count, self._answered_channel = len(self._received), item.channel
                 check_promise(item.token_ids[:known_count] == self._received, "P2: lost tokens")
-                new_ids, is_resumption = item.token_ids[known_count:], self._token_at is None
-                self._accept_tokens(new_ids, len(item.token_ids), item, is_resumption)
+                self._accept_tokens(item.token_ids[known_count:], len(item.token_ids), item)
             else:
                 self._accept_tokens(item.token_ids, item.position, item)
 
@@ -156,7 +154,7 @@ class SimulatedClient(Process):
         self._channel = None
         self.call_later(0.3, lambda: self._channel or self.repeat_command())
 
-    def _accept_tokens(self, token_ids, position, status, is_resumption=False):
+    def _accept_tokens(self, token_ids, position, status):
         self._received += token_ids
         self.token_count += len(token_ids)
         check_promise(position == len(self._received), "P1: a token was repeated or skipped")
@@ -166,9 +164,7 @@ class SimulatedClient(Process):
         if token_ids:
             gap_s = self.engine.now - (self._token_at or self.engine.now)
             check_promise(gap_s < PROMISED_STALL_S or self._is_paused, "P5: a silent stall")
-            if not self._is_resuming:  # A resumed answer may queue for capacity without any fault.
-                self.max_gap_s = max(self.max_gap_s, gap_s)
-            self._token_at, self._is_resuming = self.engine.now, is_resumption
+            self.max_gap_s, self._token_at = max(self.max_gap_s, gap_s), self.engine.now
             self._is_paused = False
         self._is_paused |= status.pause_reason is not None
         if status.finish_reason:

@@ -75,7 +75,9 @@ def test_late_checkpoint_with_repeated_generations_is_not_used(repeated_generati
 
 def test_late_checkpoint_fails_without_the_header_comparison(monkeypatch, repeated_generations):
     monkeypatch.setattr(block_manager.BlockManager, "find_conflicts", lambda *_: set())
-    with pytest.raises(ViolationError, match=r"P1: a token is wrong|a session is stuck"):
+    # A seed whose session only gets stuck must not end the search for a wrong token.
+    monkeypatch.setattr(World, "check_recovery", lambda _: None)
+    with pytest.raises(ViolationError, match="P1: a token is wrong"):
         run_late_checkpoints()
 
 

@@ -147,8 +147,7 @@ class World:
         core = self.leader.core
         self.wait_until(lambda: not core.sessions.admission.running, "a sequence was leaked")
         self.engine.run_for(0.1)
-        # A probe step holds a block for a moment.
-        self.wait_until(self._are_all_blocks_free, "blocks were leaked", 5)
+        check_promise(self._are_all_blocks_free(), "blocks were leaked")
         self.leader.dispatch_event(SessionsExpired(list(self.log.sessions)))
         replicas = [worker.core.replica for worker in self.workers if worker.core.replica]
         self.wait_until(lambda: not any(r.cache.table.headers for r in replicas), "KV outlived")
