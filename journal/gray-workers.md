@@ -65,7 +65,8 @@ of the proxy. Every token equalled the reference. There was one run each, on a h
 with repeated polls, and 2 and 29 with a 20 ms minimum. It needs Linux 6.15, and is not used.
 
 The result of a step that was declared lost is now accepted. A last replica whose steps arrive 0.2 to 4 s late
-completes its answers.
+completes its answers. At first the next row still waited for the late step's repetition, until that counted as lost too.
+With a delay of 0.2 s, 27 tokens took 9.8 s of virtual time. They take 6.2 s now that a late result ends that wait.
 
 ## The stall of one worker's fault
 

@@ -115,7 +115,7 @@ def test_last_copy_with_late_steps_serves_slowly(delay_s):
     gateway.open_session(0)
     world.wait_until(lambda: gateway.token_times, "the session has no token")
     congest_last_copy(world, delay_s)
-    world.engine.run_for(28 * 2 * delay_s)  # Twice the delay for each token.
+    world.engine.run_for(28 * (1.2 * delay_s + 0.1))
     assert_complete(world, 0)
     gateway.open_session(1)
     world.wait_until(lambda: 1 in gateway.token_times, "the new session has no token")

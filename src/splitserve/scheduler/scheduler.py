@@ -89,6 +89,7 @@ class Scheduler:
         Raises `InvalidMessageError`, before any change, if `result` does not fit `step`.
         """
         outputs = step.decode_outputs(result, self._vocab_size)
+        was_lost = step.state is StepState.LOST
         self._steps.finish_step(step, result)
         self._kv.record_step(step.route, step.message.segments)
         if self._is_hedged(step):
@@ -103,6 +104,8 @@ class Scheduler:
         for index, chunk in unmasked_chunks.items():
             if self._is_awaited(chunk):
                 self._apply_mask_status(chunk, result.mask_positions[index])
+        if was_lost:
+            self._skip_superseded_steps(step)
 
     # Sequences
 
@@ -255,6 +258,20 @@ class Scheduler:
         """Return whether the chunk's token is still needed. Another route may have been first."""
         sequence = chunk.cursor.sequence
         return sequence in self._cursors.sequences and chunk.end == len(sequence.tokens)
+
+    def _skip_superseded_steps(self, late_step: ScheduledStep) -> None:
+        """Stop waiting for the repetitions of `late_step`, which would delay the next rows."""
+        steps = [
+            step
+            for step in filter_steps(self._steps.get_route_steps(late_step.route), *SENT_STATES)
+            if all(
+                chunk.is_sampled and chunk.end < len(chunk.cursor.sequence.tokens)
+                for chunk in step.chunks
+            )
+        ]
+        if steps:
+            self.repeat_lost_steps(steps)
+            self._cursors.request_reroute(0)
 
     def _apply_output(self, sequence: Sequence, output: Output) -> None:
         decision = self._output_policy.add_output(sequence, output)
