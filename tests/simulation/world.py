@@ -20,6 +20,12 @@ from tests.simulation.worker import SimulatedWorker
 DEFAULT_SHARD_COUNT = 6
 
 
+def count_temporary_blocks(group):
+    """Count the blocks that a probe step holds, or that are pinned until they are on disk."""
+    probe_blocks = {b for probe in group._probes._probes.values() for b in probe.sequence.blocks}
+    return len(probe_blocks | {block for block in group.kv.blocks.list_blocks() if block.pin_count})
+
+
 class World:
     layouts = ()  # Of its rings.
     has_shadows = True
@@ -147,7 +153,10 @@ class World:
         core = self.leader.core
         self.wait_until(lambda: not core.sessions.admission.running, "a sequence was leaked")
         self.engine.run_for(0.1)
-        check_promise(self._are_all_blocks_free(), "blocks were leaked")
+        for group in self.list_groups():
+            block_count = group.kv.blocks.available_count + count_temporary_blocks(group)
+            check_promise(block_count == self.placement.block_count, "blocks were leaked")
+        self.wait_until(self._are_all_blocks_free, "a probe or a save leaked blocks", 5)
         self.leader.dispatch_event(SessionsExpired(list(self.log.sessions)))
         replicas = [worker.core.replica for worker in self.workers if worker.core.replica]
         self.wait_until(lambda: not any(r.cache.table.headers for r in replicas), "KV outlived")
