@@ -101,12 +101,12 @@ def run_takeover_after_defect(seed):
 
 
 @pytest.mark.parametrize("seed", SCRIPTED_SEEDS)
-def test_invalidated_kv_is_not_adopted_after_a_takeover(seed):
+def test_invalidated_kv_is_not_recovered_after_a_takeover(seed):
     assert run_takeover_after_defect(seed).list_groups()[0].kv.min_valid_generation
 
 
 def test_takeover_fails_without_the_minimum_generation(monkeypatch):
-    monkeypatch.setattr(GenerationCounter, "is_adoptable", lambda *_: True)
+    monkeypatch.setattr(GenerationCounter, "is_recoverable", lambda *_: True)
     with pytest.raises(ViolationError, match="P1: a token is wrong"):
         for seed in SCRIPTED_SEEDS:
             run_takeover_after_defect(seed)

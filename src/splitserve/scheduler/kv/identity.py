@@ -76,6 +76,6 @@ class GenerationCounter:
         if generation >= self.next_generation:
             self._excluded.add(generation)
 
-    def is_adoptable(self, generation: int) -> bool:
+    def is_recoverable(self, generation: int) -> bool:
         """A generation of this epoch or a later one comes from a history that the log has lost."""
         return self.min_valid <= generation < self._first_of_epoch

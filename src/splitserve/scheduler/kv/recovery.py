@@ -38,7 +38,7 @@ class BlockRecovery:
         """Replace the tree's counter, and remove the blocks that it may not recover."""
         previous, self.blocks.generations = self.blocks.generations, generations
         max_generation = int(self.inventory.generations.max(initial=0))
-        has_future_blocks = max_generation and not generations.is_adoptable(max_generation)
+        has_future_blocks = max_generation and not generations.is_recoverable(max_generation)
         if has_future_blocks or generations.min_valid != previous.min_valid:
             self._update_tree(set().union(*(mirror.headers for mirror in self._mirrors.values())))
 
@@ -145,7 +145,7 @@ class BlockRecovery:
             generations.exclude_generation(header.generation)
             if candidates.setdefault(header.generation, header) != header:
                 self._conflicts.add(header.generation)
-        usable = filter(generations.is_adoptable, candidates.keys() - self._conflicts)
+        usable = filter(generations.is_recoverable, candidates.keys() - self._conflicts)
         generation = max(usable, default=0)
         if candidates.get(generation) == self._headers.get(block):
             return False
