@@ -23,6 +23,9 @@ class Settings:
     # Admission leaves KV memory for this many further tokens of every running session. The context
     # length rules out preemption, but admits far fewer sessions. See journal/kv-on-demand.md.
     kv_headroom_tokens: int = 256
+    # The share of their token rate that running sessions keep while a prompt is read. A lower value
+    # reads long prompts sooner, and 0 sets no limit. See journal/prefill-budget.md.
+    min_decode_share: float = 0.5
 
     @property
     def timeouts(self) -> Timeouts:

@@ -77,3 +77,12 @@ def test_row_is_chained_only_if_its_token_is_all_that_is_unknown(
     assert pipeline.queue_chained_rows(7, chunks, BLOCK_SIZE) == is_chained
     sources = [chunk.source for chunk in pipeline.take_batch(TOKEN_BUDGET)]
     assert sources == ([PendingOutput(7, 0)] if is_chained else [])
+
+
+def test_prompt_limit_does_not_delay_the_recomputation_of_an_answer(pipeline):
+    add_cursor(pipeline, 40, priority=2)
+    assert pipeline.take_batch(TOKEN_BUDGET, max_prompt_rows=0) == []
+    answer = add_cursor(pipeline, 19, priority=1)
+    answer.sequence.append_token(1)
+    (chunk,) = pipeline.take_batch(TOKEN_BUDGET, max_prompt_rows=0)
+    assert (chunk.cursor, chunk.end) == (answer, 20)

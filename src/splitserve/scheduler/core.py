@@ -15,6 +15,7 @@ from splitserve.protocol.worker import RejectionCode, Report, StepRejected, Step
 from splitserve.rpc.frame import Envelope
 from splitserve.scheduler import interface as events
 from splitserve.scheduler.assignments import AssignmentTable
+from splitserve.scheduler.batching.budget import StepBudget
 from splitserve.scheduler.batching.depth import PipelineDepth
 from splitserve.scheduler.batching.step_builder import StepBuilder
 from splitserve.scheduler.cursors import CursorTable
@@ -125,6 +126,7 @@ class SchedulerCore:
             self.cursors,
             self.steps,
             self._depth,
+            StepBudget(clock, self.steps, topology.stage_count, settings.min_decode_share),
             builder,
             self._output_policy,
             start.vocab_size,

@@ -10,6 +10,7 @@ from splitserve.protocol.worker import MaskStatus, StepResult
 from splitserve.scheduler.assignments import AssignmentTable
 from splitserve.scheduler.batching.depth import PipelineDepth
 from splitserve.scheduler.batching.pipeline import Chunk, PendingOutput, Pipeline
+from splitserve.scheduler.batching.budget import StepBudget
 from splitserve.scheduler.batching.step_builder import StepBuilder
 from splitserve.scheduler.cursors import CursorTable
 from splitserve.scheduler.interface import SendToWorker
@@ -29,8 +30,6 @@ from splitserve.scheduler.verifier import OutputPolicy, Verdict
 
 logger = logging.getLogger(__name__)
 
-TOKEN_BUDGET = 32  # Rows per step while sequences decode.
-IDLE_TOKEN_BUDGET = 64
 # The workers run for this long without the scheduler, and a new row waits for as long.
 # See journal/chained-steps.md.
 LOOKAHEAD_S = 0.016
@@ -50,6 +49,7 @@ class Scheduler:
         cursors: CursorTable,
         steps: StepTable,
         depth: PipelineDepth,
+        budget: StepBudget,
         builder: StepBuilder,
         output_policy: OutputPolicy,
         vocab_size: int,
@@ -63,6 +63,7 @@ class Scheduler:
         self._cursors = cursors
         self._steps = steps
         self._depth = depth
+        self._budget = budget
         self._builder = builder
         self._output_policy = output_policy
         self._vocab_size = vocab_size
@@ -75,12 +76,11 @@ class Scheduler:
         if self._depth.adjust_if_due():
             cursors.remove_idle_pipelines()
         cursors.share_pipeline_depth(self._depth.value)
-        is_decoding = any(pipeline.decode_count for pipeline in cursors.pipelines)
-        token_budget = TOKEN_BUDGET if is_decoding else IDLE_TOKEN_BUDGET
+        self._budget.set_pipelines(cursors.pipelines)
         lookahead_share = LOOKAHEAD_S / max(step_latency_s, LOOKAHEAD_S / MAX_LOOKAHEAD_SHARE)
         messages = []
         for pipeline in cursors.pipelines:
-            messages += self._schedule_pipeline(pipeline, epoch, token_budget, lookahead_share)
+            messages += self._schedule_pipeline(pipeline, epoch, lookahead_share)
         return messages
 
     def update_from_output(self, step: ScheduledStep, result: StepResult) -> None:
@@ -91,6 +91,7 @@ class Scheduler:
         outputs = step.decode_outputs(result, self._vocab_size)
         was_lost = step.state is StepState.LOST
         self._steps.finish_step(step, result)
+        self._budget.record_result(step)
         self._kv.record_step(step.route, step.message.segments)
         if self._is_hedged(step):
             self._counters["repeated_steps"] += 1
@@ -184,7 +185,7 @@ class Scheduler:
     # The parts of `schedule`
 
     def _schedule_pipeline(
-        self, pipeline: Pipeline, epoch: int, token_budget: int, lookahead_share: float
+        self, pipeline: Pipeline, epoch: int, lookahead_share: float
     ) -> list[SendToWorker]:
         first_worker_id = pipeline.worker_ids[0]
         steps = list(self._steps.get_route_steps(pipeline.route))
@@ -199,8 +200,9 @@ class Scheduler:
         # These count as finished: they leave room for new steps, which are chained to them.
         sources = filter_steps(steps, StepState.SCHEDULED_AHEAD)
         while True:
-            if pipeline.has_rows and len(steps) - len(sources) < pipeline.max_step_count:
-                step = self._create_step(pipeline, pipeline.take_batch(token_budget), epoch)
+            is_ready = pipeline.has_rows and len(steps) - len(sources) < pipeline.max_step_count
+            if is_ready and (chunks := self._budget.take_batch(pipeline)):
+                step = self._create_step(pipeline, chunks, epoch)
                 steps.append(step)
                 if sources:
                     messages.append(SendToWorker(first_worker_id, step.chain_to_sources(sources)))
@@ -235,6 +237,7 @@ class Scheduler:
         message = self._builder.build_step(pipeline.worker_ids, chunks, epoch)
         step = ScheduledStep(message, pipeline.route, chunks)
         self._steps.add_step(step)
+        step.concurrent_prefill_rows = self._budget.count_prefill_rows(pipeline)
         self._depth.record_step(step.row_count, len(message.sampling))
         self._counters["steps"] += 1
         self._counters["scheduled_tokens"] += step.row_count

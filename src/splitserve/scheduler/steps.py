@@ -53,6 +53,12 @@ class ScheduledStep:
         self.worker_ids = message.route  # By shard.
         self.chunks = chunks
         self.row_count = sum(chunk.end - chunk.start for chunk in chunks)
+        self.prefill_row_count = sum(
+            end - start
+            for cursor, start, end, _, source in chunks
+            if cursor.is_prefilling and not source
+        )
+        self.concurrent_prefill_rows = 0  # In flight on its workers at its creation, with its own.
         self.state = StepState.READY
         self.sources: dict[int, dict[int, int]] = {}  # As in `ChainedStep`.
         self.sent_at = math.inf

@@ -96,6 +96,10 @@ class Pipeline:
     def has_rows(self) -> bool:
         return bool(self._decode_queue or self._prefill_queue or self._isolated_queue)
 
+    @property
+    def has_prefill_rows(self) -> bool:
+        return bool(self._prefill_queue)
+
     def set_depth(self, depth: float) -> None:
         self.max_step_count = max(round(depth), 1)
 
@@ -135,10 +139,12 @@ class Pipeline:
         cursor.scheduled_count = position
         self.requeue_cursor(cursor)
 
-    def take_batch(self, token_budget: int) -> list[Chunk]:
+    def take_batch(self, token_budget: int, max_prompt_rows: int = MAX_STEP_ROWS) -> list[Chunk]:
+        """`max_prompt_rows` does not limit the recomputation of an interrupted answer's KV."""
         if self._isolated_queue:
             return [self._take_isolated_chunk(token_budget)]
-        return self._add_prefill_chunks(self._take_decode_chunks(self._decode_queue), token_budget)
+        chunks = self._take_decode_chunks(self._decode_queue)
+        return self._add_prefill_chunks(chunks, token_budget, max_prompt_rows)
 
     def take_rerouted_batch(self) -> list[Chunk]:
         """Return the first rows of answers that have moved here. They depend on no other step."""
@@ -183,7 +189,9 @@ class Pipeline:
             chunks.append(Chunk(cursor, start, end, True, source))
         return chunks
 
-    def _add_prefill_chunks(self, chunks: list[Chunk], token_budget: int) -> list[Chunk]:
+    def _add_prefill_chunks(
+        self, chunks: list[Chunk], token_budget: int, max_prompt_rows: int
+    ) -> list[Chunk]:
         if not self._prefill_queue:
             return chunks
         # Spread a short prompt over a few steps, instead of making one step large.
@@ -191,9 +199,14 @@ class Pipeline:
         even_share = backlog // self.max_step_count
         row_budget = max(min(token_budget - len(chunks), even_share), MIN_PREFILL_ROWS)
         while row_budget and self._prefill_queue:
-            chunk = _take_chunk(self._prefill_queue[0], row_budget)
+            cursor = self._prefill_queue[0]
+            limit = row_budget if cursor.sequence.output_count else min(row_budget, max_prompt_rows)
+            if limit <= 0:
+                break
+            chunk = _take_chunk(cursor, limit)
             chunks.append(chunk)
             row_budget -= chunk.end - chunk.start
+            max_prompt_rows -= chunk.end - chunk.start
             if chunk.is_sampled:
                 del self._prefill_queue[0]
         return chunks

@@ -1,0 +1,82 @@
+"""Decides how many prefill rows a step may take, from the windows of the routes that it delays."""
+
+from collections.abc import Collection
+
+from splitserve.clock import Clock
+from splitserve.scheduler.batching.pipeline import MAX_STEP_ROWS, Chunk, Pipeline
+from splitserve.scheduler.batching.prefill_window import PrefillWindow
+from splitserve.scheduler.steps import ScheduledStep, StepState, StepTable
+
+# Upper bounds, which fast devices reach. A larger step delays the detection of a failure.
+MAX_MIXED_STEP_ROWS = 32
+MAX_PREFILL_STEP_ROWS = 64  # While no sequence decodes.
+TARGET_FRACTION = 0.8  # Of the permitted extra time. The rest absorbs a window's oscillation.
+
+
+class StepBudget:
+    def __init__(self, clock: Clock, steps: StepTable, stage_count: int, min_share: float) -> None:
+        """Decoding sequences keep `min_share` of their token rate."""
+        self._clock = clock
+        self._steps = steps
+        self._stage_count = stage_count
+        self._min_share = min_share
+        self._windows: dict[Pipeline, PrefillWindow] = {}
+        self._latest_size = float(stage_count)  # A new route, as after a failover, starts with it.
+        self._is_decoding = False
+
+    def set_pipelines(self, pipelines: Collection[Pipeline]) -> None:
+        self._is_decoding = any(pipeline.decode_count for pipeline in pipelines)
+        self._windows = {
+            pipeline: self._windows.get(pipeline) or PrefillWindow(self._clock, self._latest_size)
+            for pipeline in pipelines
+        }
+
+    def take_batch(self, pipeline: Pipeline) -> list[Chunk]:
+        """Return the pipeline's next batch, which is empty if all of its rows await a window."""
+        if not self._is_decoding:
+            return pipeline.take_batch(MAX_PREFILL_STEP_ROWS)
+        max_prompt_rows = MAX_STEP_ROWS
+        if self._min_share and pipeline.has_prefill_rows:
+            for other in self._list_overlapping(pipeline):
+                if other.decode_count:
+                    max_prompt_rows = min(max_prompt_rows, self._count_free_rows(other, pipeline))
+        return pipeline.take_batch(MAX_MIXED_STEP_ROWS, max_prompt_rows)
+
+    def count_prefill_rows(self, pipeline: Pipeline) -> int:
+        """Return the prefill rows in flight on the routes that share a worker with `pipeline`."""
+        return sum(map(self._count_route_rows, self._list_overlapping(pipeline)))
+
+    def record_result(self, step: ScheduledStep) -> None:
+        pipeline = step.chunks[0].cursor.pipeline  # Decode rows come first.
+        has_decode_rows = step.prefill_row_count < step.row_count
+        if not (self._min_share and has_decode_rows and pipeline in self._windows):
+            return
+        decode_count = max(pipeline.decode_count, 1)
+        # Prompts that outnumber the answers get more time, or one answer would throttle them all.
+        weight = max(pipeline.cursor_count / decode_count - 1, 1)
+        target_excess = TARGET_FRACTION * (1 / self._min_share - 1) * weight
+        load = max(decode_count, self._stage_count)  # Up to one per stage, none waits for another.
+        window = self._windows[pipeline]
+        window.record_decode_step(step.sent_at, load, step.concurrent_prefill_rows, target_excess)
+        self._latest_size = window.size
+
+    def _list_overlapping(self, pipeline: Pipeline) -> list[Pipeline]:
+        worker_ids = set(pipeline.worker_ids)
+        return [other for other in self._windows if not worker_ids.isdisjoint(other.worker_ids)]
+
+    def _count_route_rows(self, pipeline: Pipeline) -> int:
+        steps = self._steps.get_route_steps(pipeline.route)
+        # A step that is scheduled ahead finishes before the next new one starts.
+        return sum(
+            step.prefill_row_count for step in steps if step.state is not StepState.SCHEDULED_AHEAD
+        )
+
+    def _count_free_rows(self, decoding: Pipeline, prefilling: Pipeline) -> int:
+        """Return the rows that the window of `decoding` permits in the next step of `prefilling`."""
+        window = self._windows[decoding]
+        if window.is_draining:
+            return 0
+        route_count = sum(other.has_prefill_rows for other in self._list_overlapping(decoding))
+        size = max(int(window.size / route_count), 1)
+        even_share = max(size // prefilling.max_step_count, 1)
+        return min(even_share, size - self._count_route_rows(prefilling))

@@ -1,0 +1,38 @@
+"""What one long prompt costs the other sessions, in virtual time."""
+
+import pytest
+
+from splitserve.worker.execution.step_time import StepTime
+from tests.simulation.long_prompt import DEVICES, set_step_time, start_decoding
+
+
+def measure_prompt(device, session_count, prompt_length, **settings):
+    _, users, token_rate = start_decoding(device, session_count, **settings)
+    return users.measure_prompt(prompt_length, token_rate)
+
+
+@pytest.mark.parametrize(
+    ("device", "session_count", "prompt_length"),
+    [("roverlake", 2, 3000), ("cpu", 2, 1000), ("cpu", 16, 1000), ("compute-bound", 4, 100)],
+)
+def test_other_sessions_keep_half_of_their_rate(device, session_count, prompt_length):
+    figures = measure_prompt(device, session_count, prompt_length)
+    assert figures.rate_share >= 0.5
+    assert figures.max_gap <= 3
+
+
+def test_lower_share_reads_the_prompt_sooner():
+    unlimited, low, high = (
+        measure_prompt("cpu", 2, 500, min_decode_share=share) for share in (0, 0.25, 0.75)
+    )
+    assert unlimited.first_token_s < low.first_token_s < high.first_token_s
+    assert unlimited.rate_share < 0.25 <= low.rate_share < 0.75 <= high.rate_share
+
+
+def test_prompt_does_not_starve_when_the_devices_become_slower():
+    world, users, _ = start_decoding("roverlake", 2)
+    users.open_session(4000)
+    world.engine.run_for(0.3)
+    set_step_time(world, StepTime(*(2.5 * value for value in DEVICES["roverlake"])))
+    users.wait_for_first_tokens()
+    assert users.first_token_delays[-1] < 15  # One row per token time would take three minutes.
