@@ -23,7 +23,7 @@ def test_other_sessions_keep_half_of_their_rate(device, session_count, prompt_le
 
 def test_lower_share_reads_the_prompt_sooner():
     unlimited, low, high = (
-        measure_prompt("cpu", 2, 500, min_decode_share=share) for share in (0, 0.25, 0.75)
+        measure_prompt("cpu", 2, 1000, min_decode_share=share) for share in (0, 0.25, 0.75)
     )
     assert unlimited.first_token_s < low.first_token_s < high.first_token_s
     assert unlimited.rate_share < 0.25 <= low.rate_share < 0.75 <= high.rate_share

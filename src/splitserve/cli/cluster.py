@@ -14,6 +14,7 @@ from typer import Argument, Option
 
 from splitserve.cli.coordinator import (
     BACKUP_LAYOUT_OPTION,
+    MIN_DECODE_SHARE_OPTION,
     REPLICATION_OPTION,
     FixedDeadlineOption,
     WorkersOption,
@@ -69,6 +70,7 @@ def run_cluster(
     ] = None,
     replication: Annotated[Replication | None, REPLICATION_OPTION] = None,
     fixed_deadline: FixedDeadlineOption = None,
+    min_decode_share: Annotated[float | None, MIN_DECODE_SHARE_OPTION] = None,
     link_delay: Annotated[
         tuple[float, float] | None,
         Option(metavar="MIN_MS MAX_MS", help="A random delay for all that workers send."),
@@ -105,6 +107,7 @@ def run_cluster(
         eviction_timeout=eviction_timeout,
         replication=replication,
         fixed_deadline=fixed_deadline,
+        min_decode_share=min_decode_share,
         link_delay=link_delay,
         log_store=log_store,
         alias=alias,

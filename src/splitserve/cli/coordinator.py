@@ -33,6 +33,9 @@ FixedDeadlineOption = Annotated[
     float | None,
     typer.Option(min=0, metavar="MS", help="How late a worker may answer. Default: 0, adaptive."),
 ]
+MIN_DECODE_SHARE_OPTION = typer.Option(
+    min=0, max=0.9, help="The share of their token rate that sessions keep while a prompt is read."
+)
 ShardsOption = Annotated[
     int | None, typer.Option(min=1, help="Default: as many as the workers allow.")
 ]
@@ -128,6 +131,7 @@ def run_coordinator(
     kv_headroom: Annotated[
         int, typer.Option(min=1, help="Further tokens per session for which admission keeps KV.")
     ] = Settings.kv_headroom_tokens,
+    min_decode_share: Annotated[float, MIN_DECODE_SHARE_OPTION] = Settings.min_decode_share,
 ) -> None:
     """Run a coordinator. One is active, and the others stand by."""
     from splitserve.coordinator.config import CoordinatorConfig, parse_worker_addresses
@@ -177,6 +181,7 @@ def run_coordinator(
             replication,
             fixed_deadline / 1000 if fixed_deadline else None,
             kv_headroom_tokens=kv_headroom,
+            min_decode_share=min_decode_share,
         ),
         group_command=group_command,
     )

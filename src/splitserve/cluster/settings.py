@@ -22,6 +22,7 @@ _ADJUSTABLE_OPTIONS = (
     "eviction_timeout",
     "replication",
     "fixed_deadline",
+    "min_decode_share",
     "link_delay",
     "log_store",
 )
@@ -50,6 +51,7 @@ class ClusterOptions(msgspec.Struct, frozen=True, kw_only=True):
     eviction_timeout: float | None = None
     replication: str | None = None
     fixed_deadline: float | None = None
+    min_decode_share: float | None = None
     # Shows how failure detection and pacing behave on links with jitter. It is off because it only
     # slows the cluster down; set it in benchmarks. See journal/link-emulation.md.
     link_delay: tuple[float, float] | None = None
@@ -135,6 +137,7 @@ def resolve_settings(options: ClusterOptions) -> ClusterSettings:
         eviction_timeout=options.eviction_timeout,
         replication=options.replication,
         fixed_deadline=options.fixed_deadline,
+        min_decode_share=options.min_decode_share,
         link_delay=options.link_delay,
         log_store=options.log_store,
         worker_count=worker_count,

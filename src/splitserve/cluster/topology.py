@@ -124,6 +124,7 @@ def _build_role_flags(topology: Topology, paths: ClusterPaths, node: Node) -> di
                 "eviction-timeout": settings.eviction_timeout,
                 "replication": settings.replication,
                 "fixed-deadline": settings.fixed_deadline,
+                "min-decode-share": settings.min_decode_share,
                 "pipeline-depth": settings.pipeline_depth,
             }
         case "gateway":

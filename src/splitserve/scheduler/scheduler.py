@@ -8,9 +8,9 @@ from functools import partial
 from splitserve.clock import Clock
 from splitserve.protocol.worker import MaskStatus, StepResult
 from splitserve.scheduler.assignments import AssignmentTable
+from splitserve.scheduler.batching.budget import StepBudget
 from splitserve.scheduler.batching.depth import PipelineDepth
 from splitserve.scheduler.batching.pipeline import Chunk, PendingOutput, Pipeline
-from splitserve.scheduler.batching.budget import StepBudget
 from splitserve.scheduler.batching.step_builder import StepBuilder
 from splitserve.scheduler.cursors import CursorTable
 from splitserve.scheduler.interface import SendToWorker

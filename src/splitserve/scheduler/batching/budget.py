@@ -72,7 +72,7 @@ class StepBudget:
         )
 
     def _count_free_rows(self, decoding: Pipeline, prefilling: Pipeline) -> int:
-        """Return the rows that the window of `decoding` permits in the next step of `prefilling`."""
+        """Return the rows that the window of `decoding` permits in a new step of `prefilling`."""
         window = self._windows[decoding]
         if window.is_draining:
             return 0
