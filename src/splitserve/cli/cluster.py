@@ -42,7 +42,7 @@ def run_cluster(
     ] = None,
     shards: Annotated[int | None, Option(min=1, help="Pipeline stages. Default: 6.")] = None,
     replicas: Annotated[
-        int | None, Option(min=0, help="Extra copies per shard. Default: 1.")
+        int | None, Option(min=0, help="Extra replicas per shard. Default: 1.")
     ] = None,
     workers: WorkersOption = None,
     backup_layout: Annotated[BackupLayout | None, BACKUP_LAYOUT_OPTION] = None,

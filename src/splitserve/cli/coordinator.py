@@ -28,7 +28,7 @@ from splitserve.placement.topology import (
 )
 from splitserve.settings import Settings
 
-REPLICATION_OPTION = typer.Option(help="How a shard's copies are kept ready to take over.")
+REPLICATION_OPTION = typer.Option(help="How a shard's replicas are kept ready to take over.")
 FixedDeadlineOption = Annotated[
     float | None,
     typer.Option(min=0, metavar="MS", help="How late a worker may answer. Default: 0, adaptive."),
@@ -39,7 +39,7 @@ MIN_DECODE_SHARE_OPTION = typer.Option(
 ShardsOption = Annotated[
     int | None, typer.Option(min=1, help="Default: as many as the workers allow.")
 ]
-ReplicasOption = Annotated[int, typer.Option(min=0, help="Extra copies of each shard.")]
+ReplicasOption = Annotated[int, typer.Option(min=0, help="Extra replicas of each shard.")]
 GroupsOption = Annotated[int, typer.Option(min=1, help="Independent sets of shards.")]
 TensorSplitOption = Annotated[
     str, typer.Option(metavar="N,...", help="Shares of the layers. Default: by memory.")
@@ -90,7 +90,7 @@ def run_coordinator(
         str,
         typer.Option(
             metavar="[NAME=]HOST:PORT,...",
-            help="Each shard's first copy, then each one's second, and so on; then spares.",
+            help="Each shard's first replica, then each one's second, and so on; then spares.",
         ),
     ],
     etcd: Annotated[

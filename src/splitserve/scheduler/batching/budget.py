@@ -10,6 +10,7 @@ from splitserve.scheduler.steps import ScheduledStep, StepState, StepTable
 # Upper bounds, which fast devices reach. A larger step delays the detection of a failure.
 MAX_MIXED_STEP_ROWS = 32
 MAX_PREFILL_STEP_ROWS = 64  # While no sequence decodes.
+MIN_DRAIN_BACKLOG = 4  # In windows.
 TARGET_FRACTION = 0.8  # Of the permitted extra time. The rest absorbs a window's oscillation.
 
 
@@ -74,7 +75,11 @@ class StepBudget:
     def _count_free_rows(self, decoding: Pipeline, prefilling: Pipeline) -> int:
         """Return the rows that the window of `decoding` permits in a new step of `prefilling`."""
         window = self._windows[decoding]
-        if window.is_draining:
+        # A short backlog ends by itself.
+        if (
+            window.is_draining
+            and prefilling.count_prefill_backlog() > MIN_DRAIN_BACKLOG * window.size
+        ):
             return 0
         route_count = sum(other.has_prefill_rows for other in self._list_overlapping(decoding))
         size = max(int(window.size / route_count), 1)

@@ -100,6 +100,9 @@ class Pipeline:
     def has_prefill_rows(self) -> bool:
         return bool(self._prefill_queue)
 
+    def count_prefill_backlog(self) -> int:
+        return sum(cursor.pending_count for cursor in self._prefill_queue)
+
     def set_depth(self, depth: float) -> None:
         self.max_step_count = max(round(depth), 1)
 
@@ -195,8 +198,7 @@ class Pipeline:
         if not self._prefill_queue:
             return chunks
         # Spread a short prompt over a few steps, instead of making one step large.
-        backlog = sum(cursor.pending_count for cursor in self._prefill_queue)
-        even_share = backlog // self.max_step_count
+        even_share = self.count_prefill_backlog() // self.max_step_count
         row_budget = max(min(token_budget - len(chunks), even_share), MIN_PREFILL_ROWS)
         while row_budget and self._prefill_queue:
             cursor = self._prefill_queue[0]
