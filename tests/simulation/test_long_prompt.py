@@ -13,7 +13,7 @@ def measure_prompt(device, session_count, prompt_length, **settings):
 
 @pytest.mark.parametrize(
     ("device", "session_count", "prompt_length"),
-    [("roverlake", 2, 3000), ("cpu", 2, 1000), ("cpu", 16, 1000), ("compute-bound", 4, 100)],
+    [("roverlake", 2, 3000), ("cpu", 2, 1000), ("cpu", 64, 1000), ("compute-bound", 4, 100)],
 )
 def test_other_sessions_keep_half_of_their_rate(device, session_count, prompt_length):
     figures = measure_prompt(device, session_count, prompt_length)

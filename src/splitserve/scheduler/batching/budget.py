@@ -1,10 +1,11 @@
 """Decides how many prefill rows a step may take, from the windows of the routes that it delays."""
 
+import math
 from collections.abc import Collection
 
 from splitserve.clock import Clock
 from splitserve.scheduler.batching.pipeline import MAX_STEP_ROWS, Chunk, Pipeline
-from splitserve.scheduler.batching.prefill_window import PrefillWindow
+from splitserve.scheduler.batching.prefill_window import INITIAL_SIZE, PrefillWindow
 from splitserve.scheduler.steps import ScheduledStep, StepState, StepTable
 
 # Upper bounds, which fast devices reach. A larger step delays the detection of a failure.
@@ -21,14 +22,16 @@ class StepBudget:
         self._steps = steps
         self._stage_count = stage_count
         self._min_share = min_share
+        self._target_excess = TARGET_FRACTION * (1 / min_share - 1) if min_share else math.inf
         self._windows: dict[Pipeline, PrefillWindow] = {}
-        self._latest_size = float(stage_count)  # A new route, as after a failover, starts with it.
+        self._latest_size = float(INITIAL_SIZE)  # New routes start with it.
         self._is_decoding = False
 
     def set_pipelines(self, pipelines: Collection[Pipeline]) -> None:
         self._is_decoding = any(pipeline.decode_count for pipeline in pipelines)
         self._windows = {
-            pipeline: self._windows.get(pipeline) or PrefillWindow(self._clock, self._latest_size)
+            pipeline: self._windows.get(pipeline)
+            or PrefillWindow(self._clock, self._latest_size, self._target_excess)
             for pipeline in pipelines
         }
 
@@ -52,14 +55,11 @@ class StepBudget:
         has_decode_rows = step.prefill_row_count < step.row_count
         if not (self._min_share and has_decode_rows and pipeline in self._windows):
             return
-        decode_count = max(pipeline.decode_count, 1)
-        # Prompts that outnumber the answers get more time, or one answer would throttle them all.
-        weight = max(pipeline.cursor_count / decode_count - 1, 1)
-        target_excess = TARGET_FRACTION * (1 / self._min_share - 1) * weight
-        load = max(decode_count, self._stage_count)  # Up to one per stage, none waits for another.
+        # Up to one sequence per stage, none waits for another.
+        load = max(pipeline.decode_count, self._stage_count)
         window = self._windows[pipeline]
-        window.record_decode_step(step.sent_at, load, step.concurrent_prefill_rows, target_excess)
-        self._latest_size = window.size
+        window.record_decode_step(step.sent_at, load, step.concurrent_prefill_rows)
+        self._latest_size = window.confirmed_size
 
     def _list_overlapping(self, pipeline: Pipeline) -> list[Pipeline]:
         worker_ids = set(pipeline.worker_ids)
@@ -82,6 +82,8 @@ class StepBudget:
         ):
             return 0
         route_count = sum(other.has_prefill_rows for other in self._list_overlapping(decoding))
-        size = max(int(window.size / route_count), 1)
+        # Prompts that outnumber the answers get more rows, or one answer would throttle them all.
+        weight = max(decoding.cursor_count / decoding.decode_count - 1, 1)
+        size = max(int(weight * window.size / route_count), 1)
         even_share = max(size // prefilling.max_step_count, 1)
         return min(even_share, size - self._count_route_rows(prefilling))

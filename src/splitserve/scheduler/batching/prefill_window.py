@@ -11,6 +11,8 @@ from typing import NamedTuple
 from splitserve.clock import Clock
 from splitserve.scheduler.batching.token_time import TokenTimeEstimate
 
+INITIAL_SIZE = 8
+MIN_TOKEN_TIME_RATIO = 0.75
 MAX_RESIZE_FACTOR = 2  # Per round trip, in either direction.
 REMEASUREMENT_ROUNDS = 32
 MAX_DRAIN_ROUNDS = 3
@@ -19,12 +21,17 @@ MAX_DRAIN_ROUNDS = 3
 class _Sample(NamedTuple):
     excess: float  # The slowdown minus one.
     prefill_row_count: int
+    token_time_s: float
 
 
 class PrefillWindow:
-    def __init__(self, clock: Clock, size: float) -> None:
+    def __init__(self, clock: Clock, size: float, target_excess: float) -> None:
         self.size = size
+        self.confirmed_size = size  # Without the growth that an extrapolated token time allowed.
         self._clock = clock
+        self._target_excess = target_excess
+        self._sized_for_s = 0.0  # The token time when `size` last grew.
+        self._was_over_target = False
         self._token_time = TokenTimeEstimate()
         self._samples: list[_Sample] = []  # Of this round trip.
         self._round_started_at = -math.inf
@@ -36,38 +43,52 @@ class PrefillWindow:
         """Whether prompts must wait, so that the token time can be measured again."""
         return self._clock.now < self._drain_ends_at
 
-    def record_decode_step(
-        self, sent_at: float, load: int, prefill_row_count: int, target_excess: float
-    ) -> None:
+    def record_decode_step(self, sent_at: float, load: int, prefill_row_count: int) -> None:
         """Record a finished step that was created with `prefill_row_count` rows in flight."""
         now = self._clock.now
         latency_s = now - sent_at
         if not prefill_row_count:
             self._token_time.add_sample(now, latency_s, load)
+            self.size = self.confirmed_size
+            self._shrink_to_token_time(self._token_time.predict_duration(load))
             self._stale_round_count, self._drain_ends_at = 0, -math.inf
             return
         if expected_s := self._token_time.predict_duration(load):
-            self._samples.append(_Sample(latency_s / expected_s - 1, prefill_row_count))
+            self._samples.append(_Sample(latency_s / expected_s - 1, prefill_row_count, expected_s))
         if sent_at >= self._round_started_at:
-            self._end_round(latency_s, target_excess)
+            self._end_round(latency_s, load)
 
-    def _end_round(self, latency_s: float, target_excess: float) -> None:
+    def _end_round(self, latency_s: float, load: int) -> None:
         self._round_started_at = self._clock.now
         sample = max(self._samples, default=None)
         self._samples.clear()
         if sample:
-            self._resize_window(sample, target_excess)
-            if sample.excess < target_excess / 2:
-                return
+            self._resize_window(sample, load)
+            self._stale_round_count += sample.excess > self._target_excess / 2
         # The route may have become slower for another reason, which would starve the prompts.
-        self._stale_round_count += 1
-        if self._stale_round_count % REMEASUREMENT_ROUNDS == 0:
+        if not sample or self._stale_round_count >= REMEASUREMENT_ROUNDS:
+            self._stale_round_count = 0
             self._drain_ends_at = self._clock.now + MAX_DRAIN_ROUNDS * latency_s
 
-    def _resize_window(self, sample: _Sample, target_excess: float) -> None:
-        excess, row_count = sample
-        estimate = row_count * target_excess / max(excess, target_excess / MAX_RESIZE_FACTOR)
-        if excess <= target_excess:
-            self.size = max(self.size, estimate)
-        elif MAX_RESIZE_FACTOR * row_count >= self.size:  # Fewer rows are not the likely cause.
-            self.size = min(self.size, max(estimate, self.size / MAX_RESIZE_FACTOR, 1))
+    def _resize_window(self, sample: _Sample, load: int) -> None:
+        excess, row_count, token_time_s = sample
+        target = self._target_excess
+        estimate = row_count * target / max(excess, target / MAX_RESIZE_FACTOR)
+        # One slow round trip with few prefill rows is more likely jitter.
+        is_significant = self._was_over_target or MAX_RESIZE_FACTOR * row_count >= self.size
+        self._was_over_target = excess > target
+        if estimate > self.size:
+            self.size, self._sized_for_s = estimate, token_time_s
+        elif excess > target and is_significant:
+            self.size = max(estimate, min(self.size / MAX_RESIZE_FACTOR, row_count), 1)
+        if not self._token_time.is_extrapolated(load):
+            self.confirmed_size = max(self.confirmed_size, estimate)
+        self.confirmed_size = min(self.confirmed_size, self.size)
+
+    def _shrink_to_token_time(self, token_time_s: float) -> None:
+        """A size that suited a longer token time would stall the sequences at the next prompt."""
+        if token_time_s < MIN_TOKEN_TIME_RATIO * self._sized_for_s:
+            # Squared, because an overestimated token time has also hidden the rows' cost.
+            size = self.size * (token_time_s / self._sized_for_s) ** 2
+            self.size = self.confirmed_size = max(size, min(self.size, INITIAL_SIZE))
+            self._sized_for_s = token_time_s

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 TIME_CONSTANT_TOKENS = 4
 MAX_GAIN = 0.5
+LOAD_TOLERANCE = 1.125
 MAX_SAMPLE_FACTOR = 2  # A stall must not become the expectation.
 
 
@@ -19,6 +20,9 @@ class TokenTimeEstimate:
     def predict_duration(self, load: int) -> float:
         """Return the token time at `load` at most, or 0 before the first sample."""
         return self._duration_s * max(load / self._load, 1)
+
+    def is_extrapolated(self, load: int) -> bool:
+        return load > LOAD_TOLERANCE * self._load
 
     def add_sample(self, now: float, duration_s: float, load: int) -> None:
         gain = 1.0
