@@ -15,6 +15,7 @@ import numpy as np
 
 from splitserve.model.loader import load_model
 from splitserve.model.tokenizer import load_tokenizer
+from splitserve.tensor.cache_types import FLOAT16_CACHE
 from tests.model.pipeline import Pipeline
 
 CHUNK_LENGTH = 512
@@ -33,9 +34,9 @@ def split_text(model, text, chunk_count):
     return chunks
 
 
-def compute_losses(model, chunks):
+def compute_losses(model, chunks, cache_types=FLOAT16_CACHE):
     """Return the negative log-likelihood of the token after each scored row."""
-    pipeline, losses = Pipeline(load_model(model)), []
+    pipeline, losses = Pipeline(load_model(model, cache_types)), []
     for chunk in chunks:
         logits = pipeline.compute_logits(chunk, SCORED_ROWS).astype(np.float64)
         logits -= logits[np.arange(len(logits)), chunk[SCORED_ROWS + 1], None]

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from splitserve.tensor import graph as ops
+from splitserve.tensor.cache_types import FLOAT16_CACHE, CacheTypes
 from splitserve.tensor.cpu import CpuDevice
 from splitserve.tensor.device import Batch, KvLayout
 from splitserve.tensor.graph import Graph, Weight, compute_rope_frequencies, encode_graph
@@ -82,10 +83,18 @@ class Transformer:
     kv_head_count: int = 1
     head_size: int = 4
     ffn_width: int = 19
+    cache_types: CacheTypes = FLOAT16_CACHE
 
     def load_layers(self, device, layers, block_count=1, block_size=256):
         """Set up `device`, and return the ops that map hidden states through `layers`."""
-        layout = KvLayout(block_count, block_size, len(layers), self.kv_head_count, self.head_size)
+        layout = KvLayout(
+            block_count,
+            block_size,
+            len(layers),
+            self.kv_head_count,
+            self.head_size,
+            cache_types=self.cache_types,
+        )
         set_nan_pool(device, layout)
         graph = Graph([ops.Input(self.width)])
         for kv_layer, layer in enumerate(layers):

@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from splitserve.tensor import graph as ops
+from splitserve.tensor.cache_types import FLOAT16_CACHE, CacheType, CacheTypes
 from splitserve.tensor.device import KvLayout
 from splitserve.tensor.kernels.compiler import hash_sources
 from splitserve.tensor.self_test import EXPECTED_DIGEST
@@ -17,15 +18,23 @@ from tests.tensor.helpers import Transformer, create_device, run_ops, set_nan_po
 
 TOKEN_COUNT = 290
 LAYERS = range(3)
+Q8_CACHE = CacheTypes(CacheType.Q8_0, CacheType.Q8_0)
 MODELS = [
     Transformer(width=160, query_head_count=2, kv_head_count=1, head_size=4, ffn_width=64),
     Transformer(width=37, query_head_count=6, kv_head_count=2, head_size=40, ffn_width=19),
     Transformer(width=530, query_head_count=2, kv_head_count=2, head_size=64, ffn_width=200),
     Transformer(width=48, query_head_count=4, kv_head_count=1, head_size=128, ffn_width=1),
+    Transformer(query_head_count=2, kv_head_count=2, head_size=64, cache_types=Q8_CACHE),
+    Transformer(query_head_count=3, head_size=40, cache_types=CacheTypes(key=CacheType.Q8_0)),
+    Transformer(head_size=4, cache_types=CacheTypes(value=CacheType.Q8_0)),
 ]
 
 
-@pytest.fixture(scope="module", params=MODELS, ids=lambda model: f"head{model.head_size}")
+def format_model_id(model):
+    return "-".join([f"head{model.head_size}", *model.cache_types.get_identity()])
+
+
+@pytest.fixture(scope="module", params=MODELS, ids=format_model_id)
 def model(request):
     return request.param
 
@@ -97,11 +106,12 @@ def test_shuffled_rows_of_several_sequences(model, inputs, expected):
 
 
 @pytest.mark.parametrize("head_size", [4, 6])
-def test_extreme_rows_do_not_affect_the_rows_that_share_their_pass(head_size):
+@pytest.mark.parametrize("cache_types", [FLOAT16_CACHE, Q8_CACHE])
+def test_extreme_rows_do_not_affect_the_rows_that_share_their_pass(head_size, cache_types):
     rows = np.random.default_rng(0).standard_normal((150, head_size)) * np.arange(150)[:, None]
     rows[70, 0], rows[135] = np.inf, np.nan
     device = create_device()
-    set_nan_pool(device, KvLayout(1, 160, 1, 1, head_size))
+    set_nan_pool(device, KvLayout(1, 160, 1, 1, head_size, cache_types=cache_types))
     op_list = [ops.Input(head_size), ops.Attention(0, 0, 0, layer=0)]
     single_rows = [run_ops(device, op_list, [row], positions=[i]) for i, row in enumerate(rows)]
     assert np.isfinite(single_rows[:135]).all()

@@ -19,11 +19,19 @@ from splitserve.cli.coordinator import (
     FixedDeadlineOption,
     WorkersOption,
 )
-from splitserve.cli.options import AliasOption, ChatTemplateFileOption, parse_size, run_node
+from splitserve.cli.options import (
+    CACHE_TYPE_K_OPTION,
+    CACHE_TYPE_V_OPTION,
+    AliasOption,
+    ChatTemplateFileOption,
+    parse_size,
+    run_node,
+)
 from splitserve.cluster.faults import Action, inject_fault
 from splitserve.errors import UserError
 from splitserve.placement.replication import Replication
 from splitserve.placement.topology import BackupLayout
+from splitserve.tensor.cache_types import CacheType
 from splitserve.tokenlog.store_kind import StoreKind
 
 app = typer.Typer(help="Run a cluster on this machine and inject faults.", no_args_is_help=True)
@@ -57,6 +65,8 @@ def run_cluster(
     ] = None,
     threads: Annotated[int | None, Option(min=1, help="Compute threads per worker.")] = None,
     ctx_size: Annotated[int | None, Option(min=1, help="Context length in tokens.")] = None,
+    cache_type_k: Annotated[CacheType | None, CACHE_TYPE_K_OPTION] = None,
+    cache_type_v: Annotated[CacheType | None, CACHE_TYPE_V_OPTION] = None,
     api_key: Annotated[
         list[str] | None,
         Option(envvar="SPLITSERVE_API_KEYS", help="An accepted API key. Repeatable."),
@@ -101,6 +111,8 @@ def run_cluster(
         worker_memory=None if worker_memory is None else parse_size(worker_memory),
         threads=threads,
         ctx_size=ctx_size,
+        cache_type_k=cache_type_k,
+        cache_type_v=cache_type_v,
         api_key=",".join(api_key).split(",") if api_key else None,
         admin_key=admin_key,
         retention=retention,

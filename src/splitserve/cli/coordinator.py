@@ -9,6 +9,8 @@ import typer
 from msgspec.structs import replace
 
 from splitserve.cli.options import (
+    CACHE_TYPE_K_OPTION,
+    CACHE_TYPE_V_OPTION,
     CredentialsOption,
     HostOption,
     ModelOption,
@@ -27,6 +29,7 @@ from splitserve.placement.topology import (
     count_dedicated_shards,
 )
 from splitserve.settings import Settings
+from splitserve.tensor.cache_types import CacheType, CacheTypes
 
 REPLICATION_OPTION = typer.Option(help="How a shard's replicas are kept ready to take over.")
 FixedDeadlineOption = Annotated[
@@ -132,6 +135,8 @@ def run_coordinator(
         int, typer.Option(min=1, help="Further tokens per session for which admission keeps KV.")
     ] = Settings.kv_headroom_tokens,
     min_decode_share: Annotated[float, MIN_DECODE_SHARE_OPTION] = Settings.min_decode_share,
+    cache_type_k: Annotated[CacheType, CACHE_TYPE_K_OPTION] = CacheType.F16,
+    cache_type_v: Annotated[CacheType, CACHE_TYPE_V_OPTION] = CacheType.F16,
 ) -> None:
     """Run a coordinator. One is active, and the others stand by."""
     from splitserve.coordinator.config import CoordinatorConfig, parse_worker_addresses
@@ -140,7 +145,8 @@ def run_coordinator(
     from splitserve.model.tokenizer import load_tokenizer
 
     addresses = parse_worker_addresses(parse_list(rpc))
-    loaded_model, tokenizer = load_model(model), load_tokenizer(model)
+    loaded_model = load_model(model, CacheTypes(cache_type_k, cache_type_v))
+    tokenizer = load_tokenizer(model)
     loaded_model.vocabulary, fingerprint = tokenizer.encoded_vocabulary, tokenizer.fingerprint
     del tokenizer  # Its tables would otherwise stay in memory for the life of the process.
     model_config = loaded_model.config

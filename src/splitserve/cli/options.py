@@ -41,6 +41,12 @@ ModelOption = Annotated[
         help="A GGUF file, a checkpoint directory, a Hugging Face id or synthetic:PROFILE.",
     ),
 ]
+CACHE_TYPE_K_OPTION = typer.Option(
+    help="The type of cached keys. It is part of the model's identity."
+)
+CACHE_TYPE_V_OPTION = typer.Option(
+    help="The type of cached values. It is part of the model's identity."
+)
 AliasOption = Annotated[str | None, typer.Option(help="The model's name in the API.")]
 ChatTemplateFileOption = Annotated[
     Path | None, typer.Option(help="A Jinja chat template that replaces the model's.")

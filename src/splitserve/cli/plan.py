@@ -19,11 +19,12 @@ from splitserve.cli.coordinator import (
     apply_group_size,
     build_topology,
 )
-from splitserve.cli.options import parse_list, parse_size
+from splitserve.cli.options import CACHE_TYPE_K_OPTION, CACHE_TYPE_V_OPTION, parse_list, parse_size
 from splitserve.errors import UserError
 from splitserve.placement.replication import Replication
 from splitserve.placement.topology import BackupLayout, Ring
 from splitserve.settings import Settings
+from splitserve.tensor.cache_types import CacheType, CacheTypes
 
 ACTIVATION_ELEMENT_BYTES = 4
 
@@ -53,6 +54,8 @@ def show_plan(
     quantization: Annotated[
         str | None, typer.Option(metavar="TYPE", help="The type of every matrix, such as Q4_K.")
     ] = None,
+    cache_type_k: Annotated[CacheType, CACHE_TYPE_K_OPTION] = CacheType.F16,
+    cache_type_v: Annotated[CacheType, CACHE_TYPE_V_OPTION] = CacheType.F16,
     weight_size: Annotated[
         str | None, typer.Option(metavar="SIZE", help="Scale the weights to this total.")
     ] = None,
@@ -88,7 +91,7 @@ def show_plan(
             f"--quantization {quantization!r} is not one of {', '.join(WeightType.__members__)}; "
             "for a mixture such as Q4_K_M, pass the file's size as --weight-size"
         )
-    store = ModelStore(load_outline(model, matrix_type))
+    store = ModelStore(load_outline(model, matrix_type, CacheTypes(cache_type_k, cache_type_v)))
     config = store.model.config
     stored_bytes = store.measure_shard(range(config.layer_count)).weight_bytes
     total_bytes = parse_size(weight_size) if weight_size else stored_bytes

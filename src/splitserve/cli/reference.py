@@ -2,18 +2,27 @@
 
 import json
 import sys
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 
-from splitserve.cli.options import ChatTemplateFileOption, ModelOption, ThreadsOption
+from splitserve.cli.options import (
+    CACHE_TYPE_K_OPTION,
+    CACHE_TYPE_V_OPTION,
+    ChatTemplateFileOption,
+    ModelOption,
+    ThreadsOption,
+)
 from splitserve.errors import UserError
+from splitserve.tensor.cache_types import CacheType, CacheTypes
 
 
 def run_reference(
     model: ModelOption,
     threads: ThreadsOption = 1,
     chat_template_file: ChatTemplateFileOption = None,
+    cache_type_k: Annotated[CacheType, CACHE_TYPE_K_OPTION] = CacheType.F16,
+    cache_type_v: Annotated[CacheType, CACHE_TYPE_V_OPTION] = CacheType.F16,
 ) -> None:
     """Compute, in one process, the tokens that a cluster must produce.
 
@@ -26,7 +35,9 @@ def run_reference(
     from splitserve.tensor.grammar import GrammarError
 
     try:
-        reference = Reference(model, threads, chat_template_file)
+        reference = Reference(
+            model, threads, chat_template_file, CacheTypes(cache_type_k, cache_type_v)
+        )
     except DeviceError as error:
         raise UserError(f"cannot load model {model!r}: {error}") from None
     for line_number, line in enumerate(sys.stdin.buffer, start=1):

@@ -12,6 +12,7 @@ from splitserve.placement.topology import (
     DEFAULT_SHARD_COUNT,
     count_dedicated_shards,
 )
+from splitserve.tensor.cache_types import CacheType, CacheTypes
 
 _DEFAULT_PORT = 8080
 _SECRET_OPTIONS = ("api_key", "admin_key")
@@ -43,6 +44,8 @@ class ClusterOptions(msgspec.Struct, frozen=True, kw_only=True):
     worker_memory: int | None = None
     threads: int | None = None
     ctx_size: int | None = None
+    cache_type_k: CacheType | None = None
+    cache_type_v: CacheType | None = None
     api_key: list[str] | None = None
     admin_key: str | None = None
     alias: str | None = None
@@ -76,6 +79,8 @@ class ClusterSettings(ClusterOptions, frozen=True, kw_only=True):
     port: int
     worker_memory: int
     threads: int
+    cache_type_k: CacheType = CacheType.F16
+    cache_type_v: CacheType = CacheType.F16
     worker_count: int
     step_time: str | None
     link_bits_per_second: int | None
@@ -89,7 +94,10 @@ def resolve_settings(options: ClusterOptions) -> ClusterSettings:
         raise UserError(f"unknown --profile {profile_name!r}; expected {', '.join(PROFILES)}")
     profile = PROFILES[profile_name or "demo"]
     spec = _resolve_model_spec(options.model or profile.model)
-    model = load_model(spec)
+    cache_types = CacheTypes(
+        options.cache_type_k or CacheType.F16, options.cache_type_v or CacheType.F16
+    )
+    model = load_model(spec, cache_types)
     layer_count = model.config.layer_count
     shards = options.shards or min(DEFAULT_SHARD_COUNT, layer_count)
     if shards > layer_count:
@@ -129,6 +137,8 @@ def resolve_settings(options: ClusterOptions) -> ClusterSettings:
         worker_memory=options.worker_memory or profile.worker_memory,
         threads=options.threads or profile.thread_count,
         ctx_size=context_length,
+        cache_type_k=cache_types.key,
+        cache_type_v=cache_types.value,
         api_key=options.api_key,
         admin_key=options.admin_key,
         alias=options.alias,

@@ -120,6 +120,8 @@ def _build_role_flags(topology: Topology, paths: ClusterPaths, node: Node) -> di
                 "sessions": settings.session_count,
                 "backup-layout": settings.backup_layout,
                 "ctx-size": settings.ctx_size,
+                "cache-type-k": settings.cache_type_k,
+                "cache-type-v": settings.cache_type_v,
                 "retention": settings.retention,
                 "eviction-timeout": settings.eviction_timeout,
                 "replication": settings.replication,

@@ -69,7 +69,8 @@ async def prepare_cluster_record(
     if record.model_fingerprint != model.fingerprint:
         raise UserError(
             f"the sessions of cluster {config.cluster_name!r} belong to another model than "
-            f"{model.name}; serve that model, or choose a new --cluster-name"
+            f"{model.name}; serve that model with its --cache-type-k and --cache-type-v, "
+            "or choose a new --cluster-name"
         )
     record.merge_addresses(config.worker_addresses)
     if record.placement.topology == topology:

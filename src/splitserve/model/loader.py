@@ -16,6 +16,7 @@ from splitserve.model.weights import (
     compute_packing_version,
     create_buffer,
 )
+from splitserve.tensor.cache_types import FLOAT16_CACHE, CacheTypes
 from splitserve.tensor.device import BLOCK_SIZE, KvLayout
 from splitserve.tensor.graph import Weight, encode_graph
 
@@ -30,6 +31,7 @@ class Model:
         tensors: Mapping[str, SourceTensor],
         content_id: object,
         layer_bytes: int = 0,
+        cache_types: CacheTypes = FLOAT16_CACHE,
     ) -> None:
         """`content_id` identifies the values of `tensors`. Layers are padded to `layer_bytes`."""
         self.name = name
@@ -38,11 +40,13 @@ class Model:
         self.vocabulary = b""  # `Tokenizer.encoded_vocabulary`, if the graph must apply grammars.
         self._tensors = tensors
         self._layer_bytes = layer_bytes
+        self._cache_types = cache_types
         # The log stores the fingerprint, so it must depend on the model and not on this program.
-        self.fingerprint = hash_value((config.get_identity(), content_id, layer_bytes))[:32]
+        identity = config.get_identity(), content_id, layer_bytes
+        self.fingerprint = hash_value((*identity, *cache_types.get_identity()))[:32]
         packing_version = compute_packing_version({tensor.type for tensor in tensors.values()})
         buffer_format = (packing_version, list(llama.list_tensors(self.config)))
-        self._handle_prefix = hash_value((self.fingerprint, buffer_format))[:32]
+        self._handle_prefix = hash_value((hash_value(identity)[:32], buffer_format))[:32]
 
     def build_shard(
         self,
@@ -78,14 +82,21 @@ class Model:
 
         return Shard(
             tuple(buffers.values()),
-            KvLayout(block_count, block_size, len(layers), config.kv_head_count, config.head_size),
+            KvLayout(
+                block_count,
+                block_size,
+                len(layers),
+                config.kv_head_count,
+                config.head_size,
+                cache_types=self._cache_types,
+            ),
             encode_graph(
                 llama.build_graph(config, layers, weights, self.vocabulary, first_kv_layer)
             ),
         )
 
 
-def load_model(spec: str) -> Model:
+def load_model(spec: str, cache_types: CacheTypes = FLOAT16_CACHE) -> Model:
     """Load `synthetic:NAME`, a directory, a GGUF file or a Hugging Face id, or raise `UserError`.
 
     The first call for a checkpoint downloads and hashes its files. Later calls read only headers.
@@ -94,7 +105,12 @@ def load_model(spec: str) -> Model:
         profile = synthetic.get_profile(spec)
         tensors = synthetic.create_tensors(profile.config)
         return Model(
-            spec, profile.config, tensors, synthetic.GENERATOR_VERSION, profile.layer_bytes
+            spec,
+            profile.config,
+            tensors,
+            synthetic.GENERATOR_VERSION,
+            profile.layer_bytes,
+            cache_types,
         )
     files = ModelFiles(spec)
     if files.gguf_filenames:
@@ -106,4 +122,10 @@ def load_model(spec: str) -> Model:
         parts = checkpoint.open_checkpoint(files)
         tensors = checkpoint.collect_tensors(parts, config)
         sources = [part.source for part in parts]
-    return Model(files.name, config, tensors, [source.get_digest() for source in sources])
+    return Model(
+        files.name,
+        config,
+        tensors,
+        [source.get_digest() for source in sources],
+        cache_types=cache_types,
+    )

@@ -10,16 +10,19 @@ from splitserve.model.files import ModelFiles
 from splitserve.model.gguf import checkpoint as gguf_checkpoint
 from splitserve.model.loader import Model, load_model
 from splitserve.model.weights import SourceTensor
+from splitserve.tensor.cache_types import FLOAT16_CACHE, CacheTypes
 from splitserve.tensor.layout import BLOCK_FORMATS, WeightType
 
 
-def load_outline(spec: str, matrix_type: WeightType | None) -> Model:
+def load_outline(
+    spec: str, matrix_type: WeightType | None, cache_types: CacheTypes = FLOAT16_CACHE
+) -> Model:
     """`spec` is as for `load_model`, or a JSON file. `matrix_type` replaces the stored types."""
     path = Path(spec).expanduser()
     if spec.startswith(synthetic.SPEC_PREFIX):
         if matrix_type is not None:
             raise UserError(f"--quantization does not apply to {spec}")
-        return load_model(spec)
+        return load_model(spec, cache_types)
     is_json = path.suffix.lower() == ".json"
     files = ModelFiles(str(path.absolute().parent) if is_json else spec)
     if files.gguf_filenames:
@@ -33,7 +36,9 @@ def load_outline(spec: str, matrix_type: WeightType | None) -> Model:
     if matrix_type is not None:
         shapes = llama.list_tensors(config)
         tensors = {name: _describe_tensor(name, shapes[name], matrix_type) for name in shapes}
-    return Model(path.stem if is_json else files.name, config, tensors, "outline")
+    return Model(
+        path.stem if is_json else files.name, config, tensors, "outline", cache_types=cache_types
+    )
 
 
 def _describe_tensor(name: str, shape: tuple[int, ...], matrix_type: WeightType) -> SourceTensor:

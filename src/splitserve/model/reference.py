@@ -17,6 +17,7 @@ from splitserve.model.logprobs import LogprobFormatter, Logprobs
 from splitserve.model.request import Generation, parse_generation
 from splitserve.model.shard import Shard
 from splitserve.model.tokenizer import load_tokenizer
+from splitserve.tensor.cache_types import FLOAT16_CACHE, CacheTypes
 from splitserve.tensor.cpu import CpuDevice
 from splitserve.tensor.device import BLOCK_SIZE, Batch, Device
 from splitserve.tensor.grammar import GrammarError, Matcher
@@ -45,10 +46,14 @@ class Reference:
     """Runs one sequence at a time, and keeps the KV of the prefix shared with the previous one."""
 
     def __init__(
-        self, spec: str, thread_count: int = 1, chat_template_file: Path | None = None
+        self,
+        spec: str,
+        thread_count: int = 1,
+        chat_template_file: Path | None = None,
+        cache_types: CacheTypes = FLOAT16_CACHE,
     ) -> None:
         self._tokenizer = load_tokenizer(spec, chat_template_file=chat_template_file)
-        model = load_model(spec)
+        model = load_model(spec, cache_types)
         model.vocabulary = self._tokenizer.encoded_vocabulary
         block_count = -(-model.config.context_length // BLOCK_SIZE)
         layers = range(model.config.layer_count)

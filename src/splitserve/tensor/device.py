@@ -2,12 +2,14 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import Protocol, TypeAlias
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from splitserve.tensor.cache_types import FLOAT16_CACHE, CacheTypes
 from splitserve.tensor.grammar import Matcher
 from splitserve.tensor.program import LANES
 
@@ -20,8 +22,8 @@ class DeviceError(Exception):
     """The device refused a call and its state is unchanged."""
 
 
-class KvLayout(msgspec.Struct, frozen=True):
-    """The shape of a paged float16 KV pool.
+class KvLayout(msgspec.Struct, frozen=True, dict=True):
+    """The shape of a paged KV pool.
 
     A block holds `block_size` tokens of every layer, and a page is one layer of one block.
     """
@@ -32,10 +34,20 @@ class KvLayout(msgspec.Struct, frozen=True):
     head_count: int
     head_size: int
     tail_block_count: int = 0  # The pages that a sparse layer may have in memory.
+    cache_types: CacheTypes = FLOAT16_CACHE
 
     @property
+    def key_words(self) -> int:
+        return self.cache_types.key.count_words(self.head_size)
+
+    @property
+    def head_words(self) -> int:
+        """The 16-bit words that hold the key and the value of one token and head."""
+        return self.key_words + self.cache_types.value.count_words(self.head_size)
+
+    @cached_property
     def layer_token_bytes(self) -> int:
-        return self.head_count * self.head_size * 4
+        return self.head_count * self.head_words * 2
 
     @property
     def token_bytes(self) -> int:

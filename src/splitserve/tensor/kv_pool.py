@@ -1,8 +1,9 @@
 """The paged KV pool of the CPU device.
 
 Each layer has a region of its own, and `LANES` consecutive tokens of a block form a group. A region
-is float16 [block, head, group, key or value, element, lane], so one vector load yields an element
-of 16 tokens. Outside the pool, KV is float16 [token, layer, head, key or value, element].
+is uint16 [block, head, group, word, lane], so one vector load yields a word of 16 tokens. Outside
+the pool, KV is uint16 [token, layer, head, word]. A key's words precede its value's, and
+`tensor.cache_types` describes them.
 """
 
 import mmap
@@ -26,7 +27,7 @@ class KvPool:
     def __init__(self, layout: KvLayout) -> None:
         self.layout = layout
         self.page_bytes = layout.page_bytes
-        self.group_bytes = 4 * layout.head_size * LANES
+        self.group_bytes = 2 * layout.head_words * LANES
         self.head_bytes = self.page_bytes // layout.head_count
         self.regions: dict[int, Region] = {}  # By layer.
         self.recycler = RegionRecycler()
@@ -121,7 +122,7 @@ class KvPool:
         return region.array.reshape(-1, self.page_bytes)
 
     def _view_tokens(self, page: bytes | memoryview) -> NDArray[np.uint16]:
-        shape = self.layout.head_count, -1, 2 * self.layout.head_size, LANES
+        shape = self.layout.head_count, -1, self.layout.head_words, LANES
         return np.frombuffer(page, np.uint16).reshape(shape)
 
     def _create_shape(self, layers: range) -> "array[int]":
@@ -136,7 +137,7 @@ class KvPool:
             block_size=self.layout.block_size,
             page_slots=self._page_slots,
             head_count=self.layout.head_count,
-            head_size=self.layout.head_size,
+            head_words=self.layout.head_words,
         )
         return array("q", shape)
 

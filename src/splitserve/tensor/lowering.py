@@ -9,6 +9,7 @@ from functools import partial
 from typing import assert_never
 
 from splitserve.tensor import graph as ops
+from splitserve.tensor.cache_types import CacheType
 from splitserve.tensor.device import DeviceError
 from splitserve.tensor.grammar import GrammarError, GrammarVocabulary, load_vocabulary
 from splitserve.tensor.graph import Graph, Op, Weight
@@ -258,6 +259,9 @@ class _Lowering:
             kv=region.address,
             kv_head_count=head_count,
             kv_head_bytes=pool.head_bytes,
+            key_words=pool.layout.key_words,
+            is_key_quantized=pool.layout.cache_types.key is CacheType.Q8_0,
+            is_value_quantized=pool.layout.cache_types.value is CacheType.Q8_0,
         )
         part_count = head_count * -(-width // (head_count * head_size * HEADS_PER_PART))
         yield create(Opcode.STORE_KV, source=key, operand=value)

@@ -53,6 +53,9 @@ class Instruction(NamedTuple):
     kv: int = 0  # The address of the layer's first KV head in block 0.
     kv_head_count: int = 0
     kv_head_bytes: int = 0
+    key_words: int = 0  # Per token and head. The value follows them.
+    is_key_quantized: int = 0
+    is_value_quantized: int = 0
     first_part: int = 0  # The parts of its stage in which the instruction runs.
     part_count: int = 1
 
@@ -121,6 +124,9 @@ class Context(NamedTuple):
     next_table: int  # That of the next pass, for prefetching.
     min_token_count: int  # Over the queries of the pass.
     max_token_count: int
+    key_words: int  # These three are as in `Instruction`.
+    is_key_quantized: int
+    is_value_quantized: int
 
 
 class PoolShape(NamedTuple):
@@ -132,4 +138,4 @@ class PoolShape(NamedTuple):
     block_size: int
     page_slots: int
     head_count: int
-    head_size: int
+    head_words: int

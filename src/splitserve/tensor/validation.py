@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitserve.tensor import graph as ops
+from splitserve.tensor.cache_types import FLOAT16_CACHE
 from splitserve.tensor.device import DeviceError, KvLayout
 from splitserve.tensor.graph import GRAPH_VERSION, Graph, Op, Weight
 from splitserve.tensor.layout import BLOCK_FORMATS, WEIGHT_ALIGNMENT, get_packed_size
@@ -53,6 +54,8 @@ def check_kv_layout(layout: KvLayout) -> None:
     check_range("head_count", layout.head_count, 1, MAX_WIDTH // MAX_HEAD_SIZE)
     check_range("tail_block_count", layout.tail_block_count, 0, 2**31 - 1)
     check_range("head_size", layout.head_size, 2, MAX_HEAD_SIZE)
+    if layout.cache_types != FLOAT16_CACHE:
+        _check_multiple("head_size of quantized KV", layout.head_size, 2)
 
 
 def decode_graph(encoded_graph: bytes) -> Graph:

@@ -6,7 +6,7 @@ import numpy as np
 
 from splitserve.tensor.kernels import attention_passes as passes
 from splitserve.tensor.kernels.attention_passes import MAX_QUERIES, SMALL_HEAD_SIZE
-from splitserve.tensor.kernels.compiler import inline_kernel
+from splitserve.tensor.kernels.compiler import inline_kernel, kernel
 from splitserve.tensor.kernels.kv import get_group_table
 from splitserve.tensor.kernels.pointers import allocate_stack, view_float32, view_int32, view_int64
 from splitserve.tensor.kernels.tiles import LOG2_E, fill_tile, load_tile, store_tile, sum_vectors
@@ -23,6 +23,11 @@ from splitserve.tensor.program import (
 
 _QUERY_BYTES = 4 * MAX_QUERIES * MAX_HEAD_SIZE
 _SUM_BYTES = (MAX_QUERIES * MAX_HEAD_SIZE + LANES) * VECTOR_BYTES
+
+
+@kernel
+def _has_small_heads(op: Instruction) -> bool:
+    return op.inner_size == SMALL_HEAD_SIZE and not op.is_key_quantized | op.is_value_quantized
 
 
 @inline_kernel
@@ -42,7 +47,7 @@ def _run_pass(
     for square in range(square_count):
         store_tile(sums + square * LANES * VECTOR_BYTES, fill_tile(0, LANES))
 
-    if head_size == SMALL_HEAD_SIZE:
+    if _has_small_heads(op):
         passes.attend_small_heads(context, queries, token_counts, sums)
     elif query_count == 1:
         passes.attend_one_query(context, queries, token_counts, sums)
@@ -79,7 +84,7 @@ def attend_rows(op: Instruction, run: Run, task: Task) -> None:
             end_row += 1
         available = (end_row - row) * head_count - head
         query_count = MAX_QUERIES if available > 2 else available
-        if head_size == SMALL_HEAD_SIZE:
+        if _has_small_heads(op):
             query_count = passes.SMALL_HEAD_QUERIES
         min_count, max_count, count, address = 2**31, 0, 0, 0
         for query in range(query_count):
@@ -91,5 +96,15 @@ def attend_rows(op: Instruction, run: Run, task: Task) -> None:
             view_float32(token_counts)[query] = count
             view_int64(heads)[query] = address
         next_table = get_group_table(run, min(row, task.end_row - 1))
-        context = Context(kv, head_size, table, next_table, min_count, max_count)
+        context = Context(
+            kv,
+            head_size,
+            table,
+            next_table,
+            min_count,
+            max_count,
+            op.key_words,
+            op.is_key_quantized,
+            op.is_value_quantized,
+        )
         _run_pass(op, context, heads, token_counts, query_count)

@@ -9,22 +9,27 @@ A pass takes the addresses of float32 `queries` [element, query], `token_counts`
 """
 
 from collections.abc import Callable
+from typing import Any, TypeAlias
 
 import numpy as np
 from numba.core.types import UniTuple, boolean, int64
 
+from splitserve.tensor.cache_types import Q8_BLOCK_ELEMENTS
 from splitserve.tensor.kernels.compiler import (
     HAS_WIDE_REGISTERS,
     VECTOR,
     Builder,
     Value,
     emit_call,
+    inline_kernel,
     intrinsic,
     kernel,
 )
 from splitserve.tensor.kernels.pointers import prefetch_line, view_int64
 from splitserve.tensor.kernels.tiles import (
     CONSTANT,
+    INT16_VECTOR,
+    INT32_VECTOR,
     TILE,
     Tile,
     add_inner_product,
@@ -33,6 +38,7 @@ from splitserve.tensor.kernels.tiles import (
     compute_exp2,
     emit_float16_load,
     emit_fma,
+    emit_pointer,
     estimate_exp2,
     fill_tile,
     fold_maximum,
@@ -64,6 +70,8 @@ _CHUNK_TOKENS = _CHUNK_GROUPS * LANES
 _PREFETCH_BYTES = 8192
 _PAGE_BYTES = 4096
 
+_Chunk: TypeAlias = tuple[int, int, int, int]  # The addresses of its groups.
+
 
 @intrinsic(boolean, boolean)
 def _mark_unlikely(builder: Builder, condition: Value) -> Value:
@@ -74,6 +82,20 @@ def _mark_unlikely(builder: Builder, condition: Value) -> Value:
 def _load_element(builder: Builder, groups: Value, offset: Value, count: int) -> Tile:
     addresses = (builder.extract_value(groups, index) for index in range(count))
     return [emit_float16_load(builder, address, offset) for address in addresses]
+
+
+@intrinsic(TILE, TILE, UniTuple(int64, _CHUNK_GROUPS), int64, boolean)
+def _load_q8_element(
+    builder: Builder, scales: Tile, groups: Value, offset: Value, is_high_byte: Value
+) -> Tile:
+    """Return one quant of each word times its scale. The product is exact in float32."""
+    shift, elements = builder.select(is_high_byte, INT32_VECTOR(16), INT32_VECTOR(24)), []
+    for index, scale in enumerate(scales):
+        pointer = emit_pointer(builder, builder.extract_value(groups, index), offset, INT16_VECTOR)
+        words = builder.sext(builder.load(pointer, align=2), INT32_VECTOR)
+        quants = builder.ashr(builder.shl(words, shift), INT32_VECTOR(24))
+        elements.append(builder.fmul(builder.sitofp(quants, VECTOR), scale))
+    return elements
 
 
 @intrinsic(TILE, TILE, TILE)
@@ -124,7 +146,7 @@ def _add_masked_product(
 
 
 @kernel
-def _get_chunk(kv: int, table: int, first: int, last: int) -> tuple[int, int, int, int]:
+def _get_chunk(kv: int, table: int, first: int, last: int) -> _Chunk:
     """Return the addresses of a chunk's groups. Group `last` replaces the groups after it."""
     offsets = view_int64(table)
     return (
@@ -135,8 +157,61 @@ def _get_chunk(kv: int, table: int, first: int, last: int) -> tuple[int, int, in
     )
 
 
+@kernel
+def _advance_word(offset: int, ahead: _Chunk) -> int:
+    """Return the next word's offset. Every two words prefetch their line in each group `ahead`."""
+    is_odd = offset & HALF_VECTOR_BYTES
+    prefetch_line((ahead[0] if is_odd else ahead[2]) + offset)
+    prefetch_line((ahead[1] if is_odd else ahead[3]) + offset)
+    return offset + HALF_VECTOR_BYTES
+
+
 def _build_pass_kernel(query_count: int) -> Callable[[Context, int, int, int], None]:
     tile_size, stride = _CHUNK_GROUPS * query_count, query_count * VECTOR_BYTES
+
+    @inline_kernel
+    def add_values(sums: int, weights: Any, values: Any, is_partial: bool, remaining: Any) -> None:
+        tile = load_tile(sums, query_count)
+        if _mark_unlikely(is_partial):
+            store_tile(sums, _add_masked_product(tile, weights, values, remaining))
+        else:
+            store_tile(sums, add_inner_product(tile, weights, values))
+
+    @kernel
+    def score_q8_keys(chunk: _Chunk, ahead: _Chunk, head_size: int, queries: int) -> Any:
+        scores, scales, offset = fill_tile(0, tile_size), fill_tile(0, _CHUNK_GROUPS), 0
+        for first in range(0, head_size, 2):
+            if first % Q8_BLOCK_ELEMENTS == 0:
+                scales = _load_element(chunk, offset, _CHUNK_GROUPS)
+                offset = _advance_word(offset, ahead)
+            for byte in range(2):
+                keys = _load_q8_element(scales, chunk, offset, byte == 1)
+                query = broadcast_scalars(
+                    queries + 4 * (first + byte) * query_count, 4, query_count
+                )
+                scores = add_outer_product(scores, keys, query)
+            offset = _advance_word(offset, ahead)
+        return scores
+
+    @kernel
+    def add_q8_values(
+        context: Context,
+        chunk: _Chunk,
+        ahead: _Chunk,
+        weights: Any,
+        is_partial: bool,
+        remaining: Any,
+        sums: int,
+    ) -> None:
+        scales, offset = fill_tile(0, _CHUNK_GROUPS), context.key_words * HALF_VECTOR_BYTES
+        for first in range(0, context.head_size, 2):
+            if first % Q8_BLOCK_ELEMENTS == 0:
+                scales = _load_element(chunk, offset, _CHUNK_GROUPS)
+                offset = _advance_word(offset, ahead)
+            for byte in range(2):
+                values = _load_q8_element(scales, chunk, offset, byte == 1)
+                add_values(sums + (first + byte) * stride, weights, values, is_partial, remaining)
+            offset = _advance_word(offset, ahead)
 
     @kernel
     def attend_queries(context: Context, queries: int, token_counts: int, sums: int) -> None:
@@ -156,13 +231,16 @@ def _build_pass_kernel(query_count: int) -> Callable[[Context, int, int, int], N
 
             # A group has `head_size` cache lines, so the two loops prefetch one chunk evenly.
             scores = fill_tile(0, tile_size)  # [group, query]
-            first, second = ahead[0], ahead[1]
-            for element in range(head_size):
-                prefetch_line(first + element * VECTOR_BYTES)
-                prefetch_line(second + element * VECTOR_BYTES)
-                keys = _load_element(chunk, element * HALF_VECTOR_BYTES, _CHUNK_GROUPS)
-                query = broadcast_scalars(queries + 4 * element * query_count, 4, query_count)
-                scores = add_outer_product(scores, keys, query)
+            if _mark_unlikely(context.is_key_quantized != 0):
+                scores = score_q8_keys(chunk, ahead, head_size, queries)
+            else:
+                first, second = ahead[0], ahead[1]
+                for element in range(head_size):
+                    prefetch_line(first + element * VECTOR_BYTES)
+                    prefetch_line(second + element * VECTOR_BYTES)
+                    keys = _load_element(chunk, element * HALF_VECTOR_BYTES, _CHUNK_GROUPS)
+                    query = broadcast_scalars(queries + 4 * element * query_count, 4, query_count)
+                    scores = add_outer_product(scores, keys, query)
 
             is_partial = group * LANES + _CHUNK_TOKENS > context.min_token_count
             remaining = fill_tile(0, query_count)
@@ -185,18 +263,16 @@ def _build_pass_kernel(query_count: int) -> Callable[[Context, int, int, int], N
             if _mark_unlikely(is_partial):
                 weights = _mask_tokens(weights, remaining, fill_tile(0, 1))
             total = fold_sum(total, weights)
+            if _mark_unlikely(context.is_value_quantized != 0):
+                add_q8_values(context, chunk, ahead, weights, is_partial, remaining, sums)
+                continue
             first, second = ahead[2], ahead[3]
             for element in range(head_size):
                 prefetch_line(first + element * VECTOR_BYTES)
                 prefetch_line(second + element * VECTOR_BYTES)
-                offset = (head_size + element) * HALF_VECTOR_BYTES
+                offset = (context.key_words + element) * HALF_VECTOR_BYTES
                 values = _load_element(chunk, offset, _CHUNK_GROUPS)
-                tile = load_tile(sums + element * stride, query_count)
-                if _mark_unlikely(is_partial):
-                    tile = _add_masked_product(tile, weights, values, remaining)
-                else:
-                    tile = add_inner_product(tile, weights, values)
-                store_tile(sums + element * stride, tile)
+                add_values(sums + element * stride, weights, values, is_partial, remaining)
         store_tile(sums + head_size * stride, total)
 
     return attend_queries

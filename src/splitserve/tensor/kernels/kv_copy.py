@@ -53,13 +53,14 @@ def _copy_bytes(builder: Builder, target: Value, source: Value, size: Value) -> 
 
 @kernel
 def _copy_group(group: int, data: int, token_bytes: int, length: int, is_write: int) -> None:
-    """Copy `length` elements of 16 tokens. Staging avoids the tokens' cache set conflicts."""
+    """Copy `length` words of 16 tokens. Staging avoids the tokens' cache set conflicts."""
     staging, stride = allocate_stack(_STAGING_BYTES), 2 * length
     for lane in range(LANES if is_write else 0):
         _copy_bytes(staging + lane * stride, data + lane * token_bytes, stride)
-    for square in range(2 * length // _SQUARE_SIZE):
-        element, lane = square // 2 * _SQUARE_SIZE, square % 2 * _SQUARE_SIZE
-        pooled, staged = group + 2 * (element * LANES + lane), staging + lane * stride + 2 * element
+    for square in range(2 * ((length + _SQUARE_SIZE - 1) // _SQUARE_SIZE)):
+        word = min(square // 2 * _SQUARE_SIZE, length - _SQUARE_SIZE)  # The last ones may overlap.
+        lane = square % 2 * _SQUARE_SIZE
+        pooled, staged = group + 2 * (word * LANES + lane), staging + lane * stride + 2 * word
         if is_write:
             _transpose_square(pooled, 2 * LANES, staged, stride)
         else:
@@ -84,7 +85,7 @@ def count_tokens(shape: int, ranges: int, size: int) -> int:
 def copy_kv(shape: int, ranges: int, size: int, data: int, is_write: int) -> int:
     """Entry point: copy ranges that `count_tokens` has accepted."""
     pool = load_record(PoolShape, shape, 0)
-    length = 2 * pool.head_size
+    length = pool.head_words
     head_bytes, head_count = 2 * length * pool.page_slots, pool.layer_count * pool.head_count
     token_bytes = 2 * length * head_count
     for index in range(size // _RANGE_BYTES):
@@ -94,7 +95,7 @@ def copy_kv(shape: int, ranges: int, size: int, data: int, is_write: int) -> int
         while slot < end_slot:
             lane = slot % LANES
             offset = page + 2 * length * (slot - lane) + 2 * lane
-            is_whole = lane == 0 and slot + LANES <= end_slot and length % _SQUARE_SIZE == 0
+            is_whole = lane == 0 and slot + LANES <= end_slot and length >= _SQUARE_SIZE
             for head in range(head_count):
                 layer_address = view_int64(pool.layer_addresses)[head // pool.head_count]
                 pooled = layer_address + offset + head % pool.head_count * head_bytes

@@ -54,6 +54,12 @@ def split_runs(blocks: Blocks, max_gap: int = 0) -> Iterator[tuple[int, int]]:
         yield from zip(starts.tolist(), (blocks[np.append(stops, -1)] + 1).tolist(), strict=True)
 
 
+def _hash_pool(handle: str, layout: KvLayout) -> bytes:
+    shape = msgspec.structs.asdict(layout)
+    cache_types = shape.pop("cache_types")
+    return xxh3_128_digest(msgspec.msgpack.encode((handle, shape, *cache_types.get_identity())))
+
+
 class BlockFile:
     """Except for the getters, methods block and raise `OSError`."""
 
@@ -187,7 +193,7 @@ class BlockDirectory:
         """Open the file of this pool. Any other file is replaced by an empty one."""
         self._close_file()
         self._lock_directory()
-        pool_digest = xxh3_128_digest(msgspec.msgpack.encode((handle, layout)))
+        pool_digest = _hash_pool(handle, layout)
         preamble = _PREAMBLE.pack(_MAGIC, FORMAT_VERSION, pool_digest)
         is_reusable = self._has_preamble(preamble)
         if not is_reusable:
