@@ -75,15 +75,16 @@ class StepBudget:
     def _count_free_rows(self, decoding: Pipeline, prefilling: Pipeline) -> int:
         """Return the rows that the window of `decoding` permits in a new step of `prefilling`."""
         window = self._windows[decoding]
-        # A short backlog ends by itself.
-        if (
-            window.is_draining
-            and prefilling.count_prefill_backlog() > MIN_DRAIN_BACKLOG * window.size
-        ):
-            return 0
         route_count = sum(other.has_prefill_rows for other in self._list_overlapping(decoding))
         # Prompts that outnumber the answers get more rows, or one answer would throttle them all.
         weight = max(decoding.cursor_count / decoding.decode_count - 1, 1)
         size = max(int(weight * window.size / route_count), 1)
         even_share = max(size // prefilling.max_step_count, 1)
+        # The pause is needless if the window is not the limit, or the backlog ends soon.
+        if (
+            window.is_draining
+            and even_share + decoding.decode_count / decoding.max_step_count < MAX_MIXED_STEP_ROWS
+            and prefilling.count_prefill_backlog() > MIN_DRAIN_BACKLOG * window.size
+        ):
+            return 0
         return min(even_share, size - self._count_route_rows(prefilling))
