@@ -1,0 +1,57 @@
+# The prefill budget
+
+## Problem
+
+Prompts filled every step to 32 rows. That suits `roverlake`, where a row costs a fortieth of a step's fixed time.
+With SmolLM2-1.7B on CPUs, one prompt of 5,000 tokens slowed the other sessions from 23 to 2.6 tokens/s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Fit step time to rows and positions from the workers' reports | Not built. It misses links and shared memory bandwidth, and a CPU's step time is not linear in rows |
+| Control the rows per step | Not built. On a compute-bound device, even one row in every step can be too much |
+| Control the rows in flight from the measured token time | Chosen. It is a delay-based congestion window, and needs no cost model |
+
+The 32 rows remain as an upper bound, since `roverlake` would otherwise trade its rate for first-token time.
+
+## Results
+
+`python -m benchmarks.long_prompt_model`, in virtual time. Each cell is `--min-decode-share` 0, which is the old
+behaviour, and then 0.5.
+
+| Device, sessions, prompt | Share that the slowest session kept | Worst gap, token times | First token, s |
+|---|--:|--:|--:|
+| cpu, 2, 5,000 | 0.12, 0.60 | 11.1, 2.3 | 8.0, 21.1 |
+| cpu, 32, 5,000 | 0.17, 0.61 | 8.0, 2.2 | 8.4, 19.9 |
+| compute-bound, 8, 500 | 0.05, 0.61 | 56.2, 2.7 | 8.8, 35.1 |
+| roverlake, 200, 8,000 | 0.65, 0.68 | 2.1, 2.0 | 2.93, 3.11 |
+
+One rough run of an earlier version through HTTP, with SmolLM2-135M and 1,500 tokens on an overloaded host, gave
+shares of 0.28 and 0.61, gaps of 5.8 and 2.9 token times, and first tokens after 1.9 and 3.8 s.
+
+`benchmarks.scheduler_model` with seeds 6 to 11, as mean and range:
+
+| Setting | Healthy tokens/s | One worker down | Stall, ms | First token p95, ms |
+|---|--:|--:|--:|--:|
+| 0 | 25.85 | 19.97 | 127 (109 to 141) | 213 (203 to 225) |
+| 0.5 | 25.86 | 19.93 | 138 (126 to 145) | 226 (198 to 263) |
+
+A few commits earlier, setting 0 gave stalls of 140 (125 to 151) and a p95 of 205 (199 to 213). The stalls are
+therefore within the noise, but a 6% loss in the p95 cannot be excluded. In a trace of seed 9, the window limited
+prompts only in the first second of the load and just after the ramp-up, while it grew from 8 rows, and never during
+the failover.
+
+## What failed
+
+| Attempt | Result | Fix |
+|---|---|---|
+| One window per group | Gaps of 11 token times remained. The sessions on the other replica saw no slowdown, and enlarged the window | One window per route, which limits the routes that share a worker with it |
+| Rows per step rounded up | Gaps of up to 3.75 token times, when one row per step became two | Rounded down: 2.3 to 2.7 |
+| All prompts pause while the token time is measured again | `roverlake`'s first-token p95 was 222 ms against 205 | Only a long backlog pauses, and only if the window limits it |
+| The window kept what it learned during a burst of new sessions | It reached 446 rows on `roverlake`. After 64 sessions had started on CPUs, the next prompt caused a gap of 3.7 token times | Growth under an extrapolated token time is dropped at the next measurement |
+
+## Open
+
+The window counts rows, whatever their position, so a prompt that starts deep in a cached context overshoots for a few
+round trips. The sessions keep 0.6 rather than 0.5, and the long prompt pays for that margin.
