@@ -50,6 +50,7 @@ the failover.
 | Rows per step rounded up | Gaps of up to 3.75 token times, when one row per step became two | Rounded down: 2.3 to 2.7 |
 | All prompts pause while the token time is measured again | `roverlake`'s first-token p95 was 222 ms against 205 | Only a long backlog pauses, and only if the window limits it |
 | The window kept what it learned during a burst of new sessions | It reached 446 rows on `roverlake`. After 64 sessions had started on CPUs, the next prompt caused a gap of 3.7 token times | Growth under an extrapolated token time is dropped at the next measurement |
+| A waiting prompt blocked the queue, and steps on an abandoned route counted as in flight | The stall test of a slow device gave 372 ms: prompts paused for a measurement that could not end, and an interrupted answer waited behind one | Answers pass waiting prompts, abandoned routes do not count, and a pause is never renewed at once |
 
 ## Open
 

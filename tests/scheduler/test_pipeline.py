@@ -80,9 +80,9 @@ def test_row_is_chained_only_if_its_token_is_all_that_is_unknown(
 
 
 def test_prompt_limit_does_not_delay_the_recomputation_of_an_answer(pipeline):
-    add_cursor(pipeline, 40, priority=2)
+    add_cursor(pipeline, 40, priority=1)
     assert pipeline.take_batch(TOKEN_BUDGET, max_prompt_rows=0) == []
-    answer = add_cursor(pipeline, 19, priority=1)
+    answer = add_cursor(pipeline, 19, priority=2)
     answer.sequence.append_token(1)
     (chunk,) = pipeline.take_batch(TOKEN_BUDGET, max_prompt_rows=0)
     assert (chunk.cursor, chunk.end) == (answer, 20)

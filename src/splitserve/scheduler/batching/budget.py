@@ -63,7 +63,12 @@ class StepBudget:
 
     def _list_overlapping(self, pipeline: Pipeline) -> list[Pipeline]:
         worker_ids = set(pipeline.worker_ids)
-        return [other for other in self._windows if not worker_ids.isdisjoint(other.worker_ids)]
+        # The steps on a route that its sequences have left may be stuck at a failed worker.
+        return [
+            other
+            for other in self._windows
+            if other.cursor_count and not worker_ids.isdisjoint(other.worker_ids)
+        ]
 
     def _count_route_rows(self, pipeline: Pipeline) -> int:
         steps = self._steps.get_route_steps(pipeline.route)

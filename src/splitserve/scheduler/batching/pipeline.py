@@ -200,17 +200,16 @@ class Pipeline:
         # Spread a short prompt over a few steps, instead of making one step large.
         even_share = self.count_prefill_backlog() // self.max_step_count
         row_budget = max(min(token_budget - len(chunks), even_share), MIN_PREFILL_ROWS)
-        while row_budget and self._prefill_queue:
-            cursor = self._prefill_queue[0]
+        for cursor in list(self._prefill_queue):
             limit = row_budget if cursor.sequence.output_count else min(row_budget, max_prompt_rows)
             if limit <= 0:
-                break
+                continue
             chunk = _take_chunk(cursor, limit)
             chunks.append(chunk)
             row_budget -= chunk.end - chunk.start
             max_prompt_rows -= chunk.end - chunk.start
             if chunk.is_sampled:
-                del self._prefill_queue[0]
+                self._prefill_queue.remove(cursor)
         return chunks
 
 

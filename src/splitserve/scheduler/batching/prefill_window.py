@@ -12,6 +12,7 @@ from splitserve.clock import Clock
 from splitserve.scheduler.batching.token_time import TokenTimeEstimate
 
 INITIAL_SIZE = 8
+ASSUMED_ROW_COST = 2.5  # Of a prompt row until it is measured, in decode rows.
 MIN_TOKEN_TIME_RATIO = 0.75
 MAX_RESIZE_FACTOR = 2  # Per round trip, in either direction.
 REMEASUREMENT_ROUNDS = 32
@@ -35,7 +36,7 @@ class PrefillWindow:
         self._token_time = TokenTimeEstimate()
         self._samples: list[_Sample] = []  # Of this round trip.
         self._round_started_at = -math.inf
-        self._stale_round_count = 0  # Since the token time was measured.
+        self._stale_round_count = REMEASUREMENT_ROUNDS  # Since the token time was measured.
         self._drain_ends_at = -math.inf
 
     @property
@@ -49,8 +50,7 @@ class PrefillWindow:
         latency_s = now - sent_at
         if not prefill_row_count:
             self._token_time.add_sample(now, latency_s, load)
-            self.size = self.confirmed_size
-            self._shrink_to_token_time(self._token_time.predict_duration(load))
+            self._shrink_to_token_time(load)
             self._stale_round_count, self._drain_ends_at = 0, -math.inf
             return
         if expected_s := self._token_time.predict_duration(load):
@@ -64,9 +64,9 @@ class PrefillWindow:
         self._samples.clear()
         if sample:
             self._resize_window(sample, load)
-            self._stale_round_count += sample.excess > self._target_excess / 2
+        self._stale_round_count += not sample or sample.excess > self._target_excess / 2
         # The route may have become slower for another reason, which would starve the prompts.
-        if not sample or self._stale_round_count >= REMEASUREMENT_ROUNDS:
+        if self._stale_round_count >= REMEASUREMENT_ROUNDS:
             self._stale_round_count = 0
             self._drain_ends_at = self._clock.now + MAX_DRAIN_ROUNDS * latency_s
 
@@ -85,10 +85,12 @@ class PrefillWindow:
             self.confirmed_size = max(self.confirmed_size, estimate)
         self.confirmed_size = min(self.confirmed_size, self.size)
 
-    def _shrink_to_token_time(self, token_time_s: float) -> None:
+    def _shrink_to_token_time(self, load: int) -> None:
         """A size that suited a longer token time would stall the sequences at the next prompt."""
+        size, token_time_s = self.confirmed_size, self._token_time.predict_duration(load)
         if token_time_s < MIN_TOKEN_TIME_RATIO * self._sized_for_s:
             # Squared, because an overestimated token time has also hidden the rows' cost.
-            size = self.size * (token_time_s / self._sized_for_s) ** 2
-            self.size = self.confirmed_size = max(size, min(self.size, INITIAL_SIZE))
+            size *= (token_time_s / self._sized_for_s) ** 2
             self._sized_for_s = token_time_s
+        assumed_size = max(load * self._target_excess / ASSUMED_ROW_COST, INITIAL_SIZE)
+        self.size = self.confirmed_size = max(size, min(self.size, assumed_size))
