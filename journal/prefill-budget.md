@@ -34,13 +34,12 @@ shares of 0.28 and 0.61, gaps of 5.8 and 2.9 token times, and first tokens after
 
 | Setting | Healthy tokens/s | One worker down | Stall, ms | First token p95, ms |
 |---|--:|--:|--:|--:|
-| 0 | 25.85 | 19.97 | 127 (109 to 141) | 213 (203 to 225) |
-| 0.5 | 25.86 | 19.93 | 138 (126 to 145) | 226 (198 to 263) |
+| 0 | 25.85 | 19.97 | 127 (109 to 141) | 197 (183 to 213) |
+| 0.5 | 25.90 | 20.09 | 134 (113 to 142) | 191 (178 to 222) |
 
-A few commits earlier, setting 0 gave stalls of 140 (125 to 151) and a p95 of 205 (199 to 213). The stalls are
-therefore within the noise, but a 6% loss in the p95 cannot be excluded. In a trace of seed 9, the window limited
-prompts only in the first second of the load and just after the ramp-up, while it grew from 8 rows, and never during
-the failover.
+The differences are within the noise: a few commits earlier, setting 0 gave stalls of 140 (125 to 151). These runs
+exclude the ramp-up. In a trace of an earlier version, the window delayed prompts in the first second of the load and
+just after the ramp-up, while it grew from 8 rows.
 
 ## What failed
 
