@@ -25,7 +25,7 @@ class StandInGroup:
     def __init__(self, placement, credentials):
         self.layer_count = placement.layer_ranges[-1][1]
         layout = KvLayout(placement.block_count, placement.block_size, self.layer_count, 1, 4)
-        self.table = BlockTable(layout, change_count=1)
+        self.table = BlockTable(layout, inventory_version=1)
         self.table.set_hosted_layers(frozenset(range(self.layer_count)))
         self.workers_by_id = {}
         self.pending_step_ids = {}
@@ -126,7 +126,7 @@ class StandInWorker:
         return messages.Report(
             poll_id=poll.poll_id,
             configuration_version=self._configuration_version,
-            change_count=table.change_count,
+            inventory_version=table.inventory_version,
             block_states=table.encode_states(table.list_changed_blocks(poll.since)),
             headers=None if poll.since else list(table.headers.values()),
             pending_steps=list(self._group.pending_step_ids),

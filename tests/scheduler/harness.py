@@ -45,7 +45,7 @@ def create_report(poll, **fields):
     defaults = {
         "poll_id": poll.poll_id,
         "configuration_version": 1,
-        "change_count": 1,
+        "inventory_version": 1,
         "block_states": b"",
         "headers": None if poll.since else [],
         "pending_steps": [],

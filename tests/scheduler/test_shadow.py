@@ -51,10 +51,10 @@ class Shadow(ShadowCore):
 def test_pages_in_any_order_give_the_tree_and_changes_follow_the_first_page():
     shadow, sequence = Shadow(), create_sequence(range(12))
     headers = allocate_headers(sequence)
-    shadow.list_blocks(headers[1:], change_count=10, next_block=5)
+    shadow.list_blocks(headers[1:], inventory_version=10, next_block=5)
     assert shadow.recovery.build_query(0) == ListBlocks(0, 5)
     assert not shadow.build_status(0).has_listing
-    shadow.list_blocks(headers[:1], change_count=20)
+    shadow.list_blocks(headers[:1], inventory_version=20)
     assert shadow.recovery.build_query(0) == ListBlocks(10)
     assert shadow.build_status(0).requested_tags == [sequence.tag]
     shadow.send_tokens(sequence)

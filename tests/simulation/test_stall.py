@@ -58,8 +58,8 @@ def test_crash_recomputes_no_kv_that_a_distant_replica_has_yet_to_report():
     world, _ = start_full_load(seed=1, overhead_s=0.004, session_count=6)
     crash_worker(world, world.workers[2], FAULT_DURATION_S)
     (group,) = world.list_groups()
-    change_count = group.detector.get_inventory_version(8)
+    inventory_version = group.detector.get_inventory_version(8)
     reroute_count = group.counters["reroutes"]
     while group.counters["reroutes"] == reroute_count:
         world.engine.run_for(0.0001)
-    assert group.detector.get_inventory_version(8) > change_count
+    assert group.detector.get_inventory_version(8) > inventory_version

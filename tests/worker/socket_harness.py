@@ -60,7 +60,7 @@ class WorkerClient:
 
     async def set_kv_pool(self, handle, layout):
         await self.send_request(SetKvPool(handle, layout))
-        return await self.wait_for_report(lambda report: report.change_count)
+        return await self.wait_for_report(lambda report: report.inventory_version)
 
     async def define_layers(self, layout=MODEL_LAYOUT, model=MODEL, layers=range(6)):
         await self.set_kv_pool("pool", layout)

@@ -69,11 +69,11 @@ def test_rejection_lists_every_failed_block_and_changes_nothing(worker):
     worker.run_step(create_step(CHAIN, TOKENS[:9]))
     worker.run_step(create_step(CHAIN, TOKENS[:10], 9))  # Caches the chain.
     worker.send_command(DropBlocks([(3, 1)]))
-    change_count = worker.get_report().change_count
+    inventory_version = worker.get_report().inventory_version
     step = merge_steps(create_step(CHAIN, TOKENS, 10), create_step(other_chain, [1, 2, 3], 2))
     rejection = worker.run_step(merge_steps(create_step(create_chain([9], 30), [1]), step))
     assert decode_states(rejection.block_states) == {3: (0, 0), 7: (20, 1)}
-    assert worker.get_report().change_count == change_count
+    assert worker.get_report().inventory_version == inventory_version
 
 
 def test_step_cannot_read_a_block_that_it_resets(worker):
@@ -125,14 +125,14 @@ def test_changes_wait_for_pins_and_precede_later_steps(worker):
 
 def test_copy_without_a_source_still_reports_its_target(worker):
     for _ in range(2):
-        since = worker.get_report().change_count
+        since = worker.get_report().inventory_version
         worker.send_command(CopyBlocks([BlockCopy(5, 5, 2, CHAIN[0])]))
         assert worker.get_states(since) == {3: (1, 0)}
 
 
 def test_drop_needs_the_exact_generation(worker):
     worker.run_step(create_step(CHAIN, TOKENS[:5]))
-    since = worker.get_report().change_count
+    since = worker.get_report().inventory_version
     worker.send_command(DropBlocks([(3, 2), (1, 2), (99, 1), (-1, 0)]))
     assert worker.get_states(since) == {1: (0, 0)}
 
@@ -163,7 +163,7 @@ def test_report_follows_a_step(worker):
 
 def test_replacing_the_pool_reports_the_lost_blocks(worker):
     worker.run_step(create_step(CHAIN, TOKENS[:3]))
-    since = worker.get_report().change_count
+    since = worker.get_report().inventory_version
     worker.attach_pool("other")
     assert worker.get_states(since)[3] == (0, 0)
 

@@ -116,7 +116,7 @@ async def test_restore_hides_the_inventory_and_keeps_later_changes(
     client.send_message(CopyBlocks([BlockCopy(0, 0, 0, newer)]))
     client.send_message(DropBlocks(list_keys(CHAIN[2:3])))
     report = await client.get_report()
-    assert (report.change_count, report.headers, report.block_states) == (0, None, b"")
+    assert (report.inventory_version, report.headers, report.block_states) == (0, None, b"")
 
     released.set()
     await client.load_layers()

@@ -54,7 +54,7 @@ async def assert_state_intact(client):
 
 async def test_poll_is_answered_before_any_configuration(start_worker):
     report = await (await start_worker()).get_report()
-    assert (report.configuration_version, report.change_count, report.headers) == (0, 1, [])
+    assert (report.configuration_version, report.inventory_version, report.headers) == (0, 1, [])
 
 
 async def test_commands_are_safe_to_repeat_and_memory_is_freed(client):

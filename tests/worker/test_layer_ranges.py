@@ -141,7 +141,10 @@ def test_blocks_are_listed_in_pages_and_then_as_changes():
 
     worker.run_step(create_step(create_chain([1]), [1, 2], 1))
     worker.run_step(create_step(chain := create_chain([0], 9), [1]))
-    worker.send_command(Poll(1, first.change_count, [], is_inventory=True))
-    for changes in (worker.events.pop(), worker.core.list_blocks(ListBlocks(first.change_count))):
+    worker.send_command(Poll(1, first.inventory_version, [], is_inventory=True))
+    for changes in (
+        worker.events.pop(),
+        worker.core.list_blocks(ListBlocks(first.inventory_version)),
+    ):
         assert decode_states(changes.block_states) == {0: (9, 1), 1: (1, 2)}
         assert changes.headers == chain

@@ -20,7 +20,7 @@ class ListBlocks(Message):
 class BlockList(Message):
     incarnation: int
     kv_pool: str  # Empty, with no block listed, while the worker has no pool or restores it.
-    change_count: Unsigned
+    inventory_version: Unsigned
     block_states: bytes  # As in `Report`.
     headers: list[BlockHeader]  # Of the listed blocks whose header was assigned after `since`.
     next_block: Unsigned = 0  # The `start_block` of the next page, or 0 after the last page.

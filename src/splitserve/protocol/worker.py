@@ -405,7 +405,7 @@ class StepRejected(Message):
     code: RejectionCode
     reason: str
     block_states: bytes  # BLOCK_STATE of every block that failed the check.
-    change_count: int = 0  # As in `Report`, at the time of `block_states`.
+    inventory_version: int = 0  # As in `Report`, at the time of `block_states`.
 
 
 class BlockCopy(Record, frozen=True):
@@ -480,7 +480,7 @@ class TierReply(Message):
     request_id: int
     tags: list[int]  # Of all stored chains, for `lists_tags`.
     block_states: bytes  # BLOCK_STATE of the blocks of a `LoadChain`.
-    change_count: int  # As in `Report`, at the time of `block_states`.
+    inventory_version: int  # As in `Report`, at the time of `block_states`.
 
 
 # Progress
@@ -501,7 +501,7 @@ class Poll(Message):
     """Answered at once with a `Report`, also while a step runs."""
 
     poll_id: int
-    since: int  # The last `Report.change_count` received; 0 asks for the whole inventory.
+    since: int  # The last `Report.inventory_version` received; 0 asks for the whole inventory.
     probe: list[int]  # Members to ping, which then list this worker in `Report.probed_by`.
     is_inventory: bool = False  # Implied if `since` is 0. It asks for the headers too.
 
@@ -521,11 +521,11 @@ class DiskStatus(Record, frozen=True):
 
 
 class Report(Message):
-    """While a checkpoint is being restored, `change_count` is 0 and no block is listed."""
+    """While a checkpoint is being restored, `inventory_version` is 0 and no block is listed."""
 
     poll_id: int
     configuration_version: int
-    change_count: int  # It starts at 1, and grows with each change to any block.
+    inventory_version: int  # It starts at 1, and grows with each change to any block.
     block_states: bytes  # BLOCK_STATE of the blocks changed after `since`; for 0, of those in use.
     headers: list[BlockHeader] | None  # Those assigned after `since`, for an inventory; else None.
     pending_steps: list[int]  # Received and not finished, oldest first.

@@ -345,8 +345,8 @@ class SchedulerCore:
         """Start a worker's health estimates anew, with a poll for its inventory."""
         role = self.workers.get_role(worker_id)
         self.workers.record_connection(worker_id)
-        mirrored_count = self._recovery.connect_worker(worker_id, role.attachment)
-        self.detector.add_worker(worker_id, frozenset(role.assignment.served), mirrored_count)
+        mirrored_version = self._recovery.connect_worker(worker_id, role.attachment)
+        self.detector.add_worker(worker_id, frozenset(role.assignment.served), mirrored_version)
         self.replicas.reset_worker(role)
 
     def _handle_disconnection(self, worker_id: int, reason: str) -> None:
@@ -453,7 +453,7 @@ class SchedulerCore:
 
     def _apply_reply_states(self, worker_id: int, reply: StepRejected | TierReply) -> None:
         # Reports list only changes, so none would correct a state that a late reply set.
-        if reply.change_count >= self.detector.get_inventory_version(worker_id):
+        if reply.inventory_version >= self.detector.get_inventory_version(worker_id):
             self.kv.apply_block_states(worker_id, reply.block_states)
 
     def _handle_report(self, worker_id: int, incarnation: int, report: Report) -> None:

@@ -103,7 +103,7 @@ class WorkerCore:
         replica, self.replica = self.replica, None
         self.layers = LayerSet(_EMPTY_LAYOUT, 0)
         if replica:
-            self._empty_table.change_count = replica.cache.table.change_count + 1
+            self._empty_table.inventory_version = replica.cache.table.inventory_version + 1
             replica.cache.detach_storage()
 
     def attach_empty_pool(self, handle: str, layout: KvLayout) -> None:
@@ -113,7 +113,7 @@ class WorkerCore:
         self.fencing.leave_group()
         self._steps.drop_fenced_steps()
         if not self.defect:
-            cache = KvCache(self._storage, handle, layout, self._empty_table.change_count)
+            cache = KvCache(self._storage, handle, layout, self._empty_table.inventory_version)
             self.layers = LayerSet(layout, self._storage.memory_limit)
             self.replica = KvReplica(self._effects, self.fencing, cache)
 
@@ -128,7 +128,7 @@ class WorkerCore:
         return BlockList(
             self._incarnation,
             self.replica.cache.handle,
-            table.change_count,
+            table.inventory_version,
             table.encode_states(blocks),
             table.list_new_headers(blocks, request.since),
             next_block,
@@ -208,7 +208,7 @@ class WorkerCore:
         table = self.replica.cache.table if self.replica else self._empty_table
         is_restoring = self.replica is not None and self.replica.cache.is_restoring
         changed_blocks = table.list_changed_blocks(
-            table.change_count if is_restoring else poll.since
+            table.inventory_version if is_restoring else poll.since
         )
         running_us, running_row_count = self._steps.measure_running_step(now)
         is_inventory = (poll.is_inventory or poll.since == 0) and not is_restoring
@@ -216,7 +216,7 @@ class WorkerCore:
         report = Report(
             poll_id=poll.poll_id,
             configuration_version=self.fencing.configuration.version,
-            change_count=0 if is_restoring else table.change_count,
+            inventory_version=0 if is_restoring else table.inventory_version,
             block_states=table.encode_states(changed_blocks),
             headers=table.list_new_headers(changed_blocks, poll.since) if is_inventory else None,
             pending_steps=[step.step_id for step in pending_steps],

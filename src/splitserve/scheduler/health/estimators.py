@@ -101,8 +101,8 @@ class WorkerHealth:
     device_evidence: Health = Health.HEALTHY  # From the latest report.
     open_polls: dict[int, float] = field(default_factory=dict)  # Send times by id, oldest first.
     polled_at: float = -math.inf
-    mirrored_count: int = 0  # Its inventory needs only the changes after this one.
-    change_count: int = 0
+    mirrored_version: int = 0  # Its inventory needs only the changes after this one.
+    inventory_version: int = 0
     failure_backoff_s: float = 0.0  # Doubles while the device fails every step that it is given.
     failed_until: float = -math.inf
 

@@ -71,7 +71,7 @@ class FailureDetector:
         return self._workers[worker_id].get_poll_age(self._clock.now)
 
     def get_inventory_version(self, worker_id: int) -> int:
-        return self._workers[worker_id].change_count
+        return self._workers[worker_id].inventory_version
 
     def find_unhealthy_links(self) -> dict[Link, HealthState]:
         return {
@@ -86,8 +86,8 @@ class FailureDetector:
             return poll_age_s < self._timeouts.worker_unreachable_s
         return poll_age_s <= self._timeouts.worker_down_s  # An inventory can take long to send.
 
-    def add_worker(self, worker_id: int, shards: frozenset[int], mirrored_count: int = 0) -> None:
-        self._workers[worker_id] = WorkerHealth(shards, mirrored_count=mirrored_count)
+    def add_worker(self, worker_id: int, shards: frozenset[int], mirrored_version: int = 0) -> None:
+        self._workers[worker_id] = WorkerHealth(shards, mirrored_version=mirrored_version)
         self._poll_worker(worker_id)
 
     def remove_worker(self, worker_id: int) -> None:
@@ -118,7 +118,7 @@ class FailureDetector:
         else:
             worker.open_polls.clear()  # The later polls would return the inventory again.
         self._answered_poll_at = max(self._answered_poll_at, polled_at)
-        worker.change_count = report.change_count
+        worker.inventory_version = report.inventory_version
         if report.headers is None:
             worker.round_trip.add_sample(now, min(now - polled_at, self._get_timeout(worker)))
         self._update_device_health(worker, report)
@@ -167,8 +167,8 @@ class FailureDetector:
             for (sender, receiver), link in self._links.items()
             if sender == worker_id and link.health_state.health
         ]
-        since = worker.change_count or worker.mirrored_count
-        poll = Poll(poll_id, since, probe, is_inventory=worker.change_count == 0)
+        since = worker.inventory_version or worker.mirrored_version
+        poll = Poll(poll_id, since, probe, is_inventory=worker.inventory_version == 0)
         self._effects.append(SendToWorker(worker_id, poll))
 
     def _compute_margin(self) -> float:
@@ -183,13 +183,13 @@ class FailureDetector:
         return min(max(MIN_MARGIN_S, 2 * jitter_s, queueing_s), MAX_MARGIN_S)
 
     def _get_timeout(self, worker: WorkerHealth) -> float:
-        if worker.change_count == 0:  # It is sending its inventory.
+        if worker.inventory_version == 0:  # It is sending its inventory.
             return self._timeouts.worker_down_s
         return worker.round_trip.base_s + self._margin_s
 
     def _get_retry_interval(self, worker: WorkerHealth) -> float:
         unanswered_count = len(worker.open_polls)
-        if worker.change_count == 0:
+        if worker.inventory_version == 0:
             return POLL_RETRY_S * unanswered_count
         if unanswered_count < POLLS_PER_TIMEOUT:
             return worker.round_trip.base_s + self._margin_s / (2 * POLLS_PER_TIMEOUT)

@@ -12,20 +12,22 @@ class WorkerMirror:
     def __init__(self, incarnation: int, kv_pool: str) -> None:
         self.identity = incarnation, kv_pool
         self.headers: dict[int, BlockHeader] = {}
-        self.change_count = 0  # It has all changes up to this one. 0 until the last page arrives.
+        self.inventory_version = (
+            0  # It has all changes up to this one. 0 until the last page arrives.
+        )
         self._states = np.zeros(0, BLOCK_STATE)
         self._next_block = 0
-        self._first_page_change_count = 0
+        self._first_page_version = 0
 
     def build_query(self) -> ListBlocks:
-        return ListBlocks(self.change_count, self._next_block)
+        return ListBlocks(self.inventory_version, self._next_block)
 
     def advance_cursor(self, page: BlockList) -> None:
         if not self._next_block:
-            self._first_page_change_count = page.change_count
+            self._first_page_version = page.inventory_version
         self._next_block = page.next_block
         if not page.next_block:
-            self.change_count = self._first_page_change_count
+            self.inventory_version = self._first_page_version
 
     def apply_changes(self, headers: Iterable[BlockHeader], block_states: bytes) -> list[int]:
         """Return the blocks that have lost their header."""

@@ -45,7 +45,7 @@ class BlockRecovery:
     # A shadow's listings
 
     def has_complete_mirror(self) -> bool:
-        return any(mirror.change_count for mirror in self._mirrors.values())
+        return any(mirror.inventory_version for mirror in self._mirrors.values())
 
     def build_query(self, worker_id: int) -> ListBlocks:
         mirror = self._mirrors.get(worker_id)
@@ -74,8 +74,8 @@ class BlockRecovery:
         self._reported_ids.discard(worker_id)
         identity = attachment.incarnation, attachment.kv_pool
         mirror = self._mirrors.get(worker_id)
-        if mirror and mirror.identity == identity and mirror.change_count:
-            return mirror.change_count
+        if mirror and mirror.identity == identity and mirror.inventory_version:
+            return mirror.inventory_version
         self.remove_worker(worker_id)
         if not self.is_finished:
             self._mirrors[worker_id] = WorkerMirror(*identity)

@@ -28,7 +28,7 @@ class WriteBack:
         self._file = file
         self._cache = cache = pager.cache
         self._pages = cache.table.pages
-        self._change_count = -1  # Of the block table, at the last scan.
+        self._inventory_version = -1  # Of the block table, at the last scan.
         self._is_pending = np.zeros(cache.layout.block_count, np.bool_)
         self._change_times = np.zeros(cache.layout.block_count)
 
@@ -54,8 +54,8 @@ class WriteBack:
     def _scan_blocks(self, idle_timeout_s: float) -> list[tuple[int, NDArray[np.bool_]]]:
         """Return the blocks to update, each with a mask of the layers to write."""
         table, now = self._cache.table, time.monotonic()
-        changed_blocks = table.list_changed_blocks(self._change_count)
-        self._change_count = table.change_count
+        changed_blocks = table.list_changed_blocks(self._inventory_version)
+        self._inventory_version = table.inventory_version
         self._is_pending[changed_blocks], self._change_times[changed_blocks] = True, now
 
         blocks = np.flatnonzero(self._is_pending)

@@ -248,7 +248,7 @@ class StepQueue:
                 return False
             code = RejectionCode.MISSING_KV if error.block_states else RejectionCode.INVALID_STEP
             self._reject_step(
-                step, code, str(error), error.block_states, replica.cache.table.change_count
+                step, code, str(error), error.block_states, replica.cache.table.inventory_version
             )
             return True
         if not replica.cache.can_pin(plan):
@@ -306,9 +306,11 @@ class StepQueue:
         code: RejectionCode,
         reason: str,
         block_states: bytes = b"",
-        change_count: int = 0,
+        inventory_version: int = 0,
     ) -> None:
-        rejection = StepRejected(step.step_id, step.epoch, code, reason, block_states, change_count)
+        rejection = StepRejected(
+            step.step_id, step.epoch, code, reason, block_states, inventory_version
+        )
         self._effects.append(SendToCoordinator(rejection))
 
 

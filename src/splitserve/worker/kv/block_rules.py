@@ -209,14 +209,14 @@ def has_conflict(blocks: Records, read_blocks: Indices, new_extents: Indices) ->
 
 @_compile(_LENGTHS, _EXTENTS, _INT, numba.int64[::1], _INT)
 def extend_blocks(
-    lengths: Lengths, extents: Indices, block_size: int, changed_at: Records, change_count: int
+    lengths: Lengths, extents: Indices, block_size: int, changed_at: Records, inventory_version: int
 ) -> list[int]:
     """Make the positions of `extents` valid, and return the blocks that this fills."""
     full_blocks = []
     for index in range(len(extents)):
         block, offset, token_count = extents[index, 0], extents[index, 1], extents[index, 2]
         if token_count:
-            changed_at[block] = change_count
+            changed_at[block] = inventory_version
             for layer in range(len(lengths)):
                 lengths[layer, block] = offset + token_count
             if offset + token_count == block_size:

@@ -20,16 +20,16 @@ _SavedState = tuple[int, np.void, Lengths]  # A block, its record and its valid 
 class BlockTable:
     """All layers share a block's header."""
 
-    def __init__(self, layout: KvLayout, change_count: int) -> None:
+    def __init__(self, layout: KvLayout, inventory_version: int) -> None:
         self.block_count = block_count = layout.block_count
         self.block_size = layout.block_size
-        self.change_count = change_count
+        self.inventory_version = inventory_version
         self.headers: dict[int, BlockHeader] = {}  # Of the blocks in use.
         self.tombstones = Tombstones()
         self.blocks = np.zeros(block_count, BLOCK)
         self.pages = PageTable(layout.layer_count, block_count)
         self.unsealed_blocks: set[int] = set()  # Each has a full page without a checksum.
-        self.changed_at = np.full(block_count, change_count)  # A new pool changes every block.
+        self.changed_at = np.full(block_count, inventory_version)  # A new pool changes every block.
         self._assigned_at = np.zeros(block_count, np.int64)  # The change that set the header.
         self.hosted_layers: frozenset[int] = frozenset()
         self._sorted_layers = np.zeros(0, np.int32)
@@ -80,7 +80,7 @@ class BlockTable:
     def replace_header(self, header: BlockHeader) -> None:
         self.clear_block(header.block)
         self.headers[header.block] = header
-        self._assigned_at[header.block] = self.change_count
+        self._assigned_at[header.block] = self.inventory_version
         self._write_header(header)
 
     def add_tombstones(self, blocks: Iterable[tuple[int, int]]) -> None:
@@ -110,17 +110,17 @@ class BlockTable:
         self.mark_changed(block)
 
     def extend_blocks(self, layers: range, extents: Indices) -> None:
-        self.change_count += 1
+        self.inventory_version += 1
         lengths = self.get_lengths(layers)
         self.unsealed_blocks.update(
             block_rules.extend_blocks(
-                lengths, extents, self.block_size, self.changed_at, self.change_count
+                lengths, extents, self.block_size, self.changed_at, self.inventory_version
             )
         )
 
     def mark_changed(self, blocks: int | Blocks) -> None:
-        self.change_count += 1
-        self.changed_at[blocks] = self.change_count
+        self.inventory_version += 1
+        self.changed_at[blocks] = self.inventory_version
 
     def list_changed_blocks(self, since: int) -> Blocks:
         """For `since` 0, return the blocks in use."""

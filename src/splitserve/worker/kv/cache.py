@@ -44,11 +44,11 @@ class StoredBlock(NamedTuple):
 
 class KvCache:
     def __init__(
-        self, storage: KvStorage, handle: str, layout: KvLayout, change_count: int
+        self, storage: KvStorage, handle: str, layout: KvLayout, inventory_version: int
     ) -> None:
         self.handle = handle
         self.layout = layout
-        self.table = BlockTable(layout, change_count)
+        self.table = BlockTable(layout, inventory_version)
         self.is_attached = True  # Otherwise the storage may hold another pool.
         self.is_restoring = False
         self.congested_layers: set[int] = set()  # On disk, with no memory for further pages.

@@ -77,7 +77,7 @@ class DiskTier:
         def finish_command() -> None:
             table = pool.cache.table
             states = table.encode_states(list(filter(table.is_in_range, blocks)))
-            send_reply(TierReply(command.request_id, tags, states, table.change_count))
+            send_reply(TierReply(command.request_id, tags, states, table.inventory_version))
 
         tags: list[int] = []
         blocks: list[int] = []
