@@ -19,7 +19,6 @@ from splitserve.placement.failure_domains import order_workers
 from splitserve.placement.layout import Assignment, Placement
 from splitserve.placement.planner import plan_layouts, plan_placement
 from splitserve.placement.resources import WorkerSpec
-from splitserve.placement.topology import Topology
 from splitserve.protocol.worker import Hello, WorkerInfo
 from splitserve.rpc.connection import RemoteError, RepliesOnly
 from splitserve.rpc.endpoint import Endpoint, describe_os_error
@@ -37,7 +36,10 @@ async def prepare_cluster_record(
     hello: Hello,
     problems: dict[str, str],
 ) -> ClusterRecord:
-    """Meanwhile, `problems` says why each worker that placement waits for is unusable."""
+    """Apply `config` to the stored record, and place the model if the topology is new.
+
+    Meanwhile, `problems` says why each worker that placement waits for is unusable.
+    """
     model, topology = store.model, config.topology
 
     async def place_model(
@@ -75,23 +77,14 @@ async def prepare_cluster_record(
     record.merge_addresses(config.worker_addresses)
     if record.placement.topology == topology:
         record.measure_shards(store.measure_shard)
-    elif _is_ring_resized(record, topology):
-        record.placement = replace(record.placement, topology=topology)
-        record.ring_size = topology.group_size
+    elif record.can_resize_rings(topology):
+        record.resize_rings(topology)
     else:
         addresses = record.rank_workers(list(config.worker_addresses))
         groups = record.choose_groups(topology)
         placement, addresses, layouts = await place_model(addresses, len(groups))
         record.assign_slots(placement, groups, addresses, layouts)
     return record
-
-
-def _is_ring_resized(record: ClusterRecord, topology: Topology) -> bool:
-    """Return whether only `--workers` has changed, to a size that the rings have or can grow to."""
-    stored = record.placement.topology
-    if stored.ring is None or topology.group_size < max(map(len, record.layouts.values())):
-        return False
-    return replace(stored, ring=replace(stored.ring, worker_count=topology.group_size)) == topology
 
 
 async def _query_workers(

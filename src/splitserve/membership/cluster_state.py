@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from splitserve.errors import check_format_version
 from splitserve.placement.layout import Assignment, Placement
@@ -80,6 +81,19 @@ class ClusterRecord(msgspec.Struct):
             return block_count
         return required.count_fitting_blocks(memory_limit)
 
+    def can_resize_rings(self, topology: Topology) -> bool:
+        """Return whether only `--workers` has changed, to a size that no ring exceeds."""
+        stored = self.placement.topology
+        if stored.ring is None or topology.group_size < max(map(len, self.layouts.values())):
+            return False
+        ring = replace(stored.ring, worker_count=topology.group_size)
+        return replace(stored, ring=ring) == topology
+
+    def resize_rings(self, topology: Topology) -> None:
+        """Set the size that the rings grow to. Their layouts change later, one worker at a time."""
+        self.placement = replace(self.placement, topology=topology)
+        self.ring_size = topology.group_size
+
     def include_added_workers(self) -> None:
         """Let a single ring grow by the workers added at run time. Several share them as spares."""
         if self.placement.topology.ring and len(self.list_groups()) == 1:
@@ -124,7 +138,7 @@ class ClusterRecord(msgspec.Struct):
         """Complete a placement that format version 1 stored."""
         if not self.placement.shard_sizes:
             sizes = tuple(measure_shard(range(*layers)) for layers in self.placement.layer_ranges)
-            self.placement = msgspec.structs.replace(self.placement, shard_sizes=sizes)
+            self.placement = replace(self.placement, shard_sizes=sizes)
 
     def rank_workers(self, configured_names: list[str]) -> dict[str, str]:
         """Return the workers' addresses by name, in the order in which a new placement uses them.
