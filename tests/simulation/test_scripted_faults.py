@@ -102,7 +102,7 @@ def test_spare_replaces_a_worker_at_its_second_restart():
     world.check_recovery()
 
 
-def test_resumed_session_without_blocks_of_its_own_reuses_the_adopted_prefix():
+def test_resumed_session_without_blocks_of_its_own_reuses_the_recovered_prefix():
     world = create_world(copy_count=1)
     gateway = RecordingGateway(world)
     gateway.open_session(0)
