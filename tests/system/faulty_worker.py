@@ -37,19 +37,19 @@ def flip_signs(data):
 
 def hang_device(trigger_file):
     """Block the device while `trigger_file` exists. The worker still answers polls."""
-    run_graph = CpuDevice.run_graph
+    run_graphs = CpuDevice.run_graphs
 
-    def run_graph_after_hang(*arguments):
+    def run_graphs_after_hang(*arguments):
         while trigger_file.exists():
             time.sleep(0.05)
-        return run_graph(*arguments)
+        return run_graphs(*arguments)
 
-    CpuDevice.run_graph = run_graph_after_hang
+    CpuDevice.run_graphs = run_graphs_after_hang
 
 
 def alter_arithmetic(trigger_file):
-    run_graph = CpuDevice.run_graph
-    CpuDevice.run_graph = lambda *arguments: flip_lowest_bits(run_graph(*arguments))
+    run_graphs = CpuDevice.run_graphs
+    CpuDevice.run_graphs = lambda *arguments: flip_lowest_bits(run_graphs(*arguments))
 
 
 def fail_disk_writes(trigger_file):
@@ -72,7 +72,7 @@ def replay_stale_results(trigger_file):
     results = []
     if is_fenced := trigger_file.exists():
         results = msgspec.msgpack.decode(trigger_file.read_bytes(), type=list[StepResult])
-    send_message, handle_message = WorkerServer.send_to_coordinator, WorkerServer.handle_message
+    send_message, handle_message = WorkerServer._send_to_coordinator, WorkerServer.handle_message
 
     def send_or_withhold(server, message):
         if not is_fenced and isinstance(message, StepResult) and trigger_file.exists():
@@ -92,13 +92,13 @@ def replay_stale_results(trigger_file):
             for result in results if is_fenced else ():
                 connection.send_message(result)
 
-    WorkerServer.send_to_coordinator = send_or_withhold
+    WorkerServer._send_to_coordinator = send_or_withhold
     WorkerServer.handle_message = handle_and_replay
 
 
 def reset_connection_mid_reply(trigger_file):
     """Consume `trigger_file`, and close the connection before the last byte of a result."""
-    send_message = WorkerServer.send_to_coordinator
+    send_message = WorkerServer._send_to_coordinator
 
     def send_or_reset(server, message):
         connection = server._scheduler
@@ -112,7 +112,7 @@ def reset_connection_mid_reply(trigger_file):
         else:
             send_message(server, message)
 
-    WorkerServer.send_to_coordinator = send_or_reset
+    WorkerServer._send_to_coordinator = send_or_reset
 
 
 def send_stale_peer_data(trigger_file):

@@ -1,7 +1,9 @@
 """Workers that stay connected but hang, compute other bits, cannot write or send stale results."""
 
 import contextlib
+import errno
 import math
+import os
 import time
 
 import pytest
@@ -79,9 +81,20 @@ def test_status_names_the_protocol_version_of_another_release(cluster, run_fault
 
 
 def test_worker_with_a_full_disk_serves_and_leaves_no_partial_blob(cluster, run_faulty_worker):
+    def wait_until_only_disk_is_degraded():
+        reason = f"on {WORKER}, KV checkpoints are disabled until the disk works again"
+        reason += f": {os.strerror(errno.EFBIG)}"
+        status = cluster.wait_for_status(lambda status: status["reason"] == reason, reason)
+        assert (status["state"], status["degraded_roles"]) == ("degraded", ["worker"])
+
     with run_faulty_worker("full-disk") as directory, run_load(cluster) as load:
-        load.fail_over_from(OTHER_COPY)
-        assert list(directory.glob("*/*")) == []
+        wait_until_only_disk_is_degraded()
+        cluster.inject_fault("kill", OTHER_COPY)
+        load.wait_for_progress()
+        cluster.wait_for_worker(OTHER_COPY, "down")
+        cluster.inject_fault("restart", OTHER_COPY)
+        wait_until_only_disk_is_degraded()
+        assert [path for path in directory.glob("*/*") if not path.is_dir()] == []
 
 
 def test_200_streams_continue_after_a_reset_in_the_middle_of_a_reply(

@@ -3,11 +3,12 @@
 import math
 import os
 import signal
+import struct
 
 import psutil
 import pytest
-from splitserve.worker.checkpoint.file import CHECKPOINT_PATH
 
+from splitserve.worker.block_store.file import FILE_PATH as CHECKPOINT_PATH
 from tests.system.harness import wait_until
 from tests.system.streams import create_body, run_load
 
@@ -15,7 +16,11 @@ BLOCK_SIZE = 256
 STREAM_COUNT = 4
 PROMPT_BLOCK_COUNT = 12
 PROMPT_LENGTH = PROMPT_BLOCK_COUNT * BLOCK_SIZE + 20
-PAGE_BYTES, ENTRY_BYTES = 4096, 64
+PAGE_BYTES = 4096
+LAYER_COUNT = 12
+# An index entry ends with each layer's token count. Its header and checksums are skipped.
+INDEX_ENTRY = struct.Struct(f"<{128 + 8 * LAYER_COUNT}x{LAYER_COUNT}h")
+INDEX_BYTES = 64 * INDEX_ENTRY.size  # The first 64 entries cover all blocks of these tests.
 
 
 def read_checkpoints(cluster):
@@ -29,14 +34,18 @@ def split_nonzero_parts(data, size):
     return set(filter(None, parts))
 
 
+def parse_token_counts(data):
+    """Return each block's stored token count. `data` is a checkpoint without its preamble."""
+    index = data[:INDEX_BYTES].ljust(INDEX_BYTES, b"\0")
+    return list(map(max, INDEX_ENTRY.iter_unpack(index)))
+
+
 def wait_for_stored_blocks(cluster, block_count):
-    """Count the entries in the first page of each index, which covers all blocks of these tests."""
-
     def has_blocks():
-        indices = (checkpoint[:PAGE_BYTES] for checkpoint in read_checkpoints(cluster))
-        return all(len(split_nonzero_parts(index, ENTRY_BYTES)) >= block_count for index in indices)
+        indices = map(parse_token_counts, read_checkpoints(cluster))
+        return all(token_counts.count(BLOCK_SIZE) >= block_count for token_counts in indices)
 
-    wait_until(has_blocks, f"every checkpoint has {block_count} blocks")
+    wait_until(has_blocks, f"every checkpoint has {block_count} full blocks")
 
 
 def count_tail_tokens(load):
@@ -58,8 +67,8 @@ def test_rebooted_worker_without_a_replica_recomputes_only_tail_blocks(create_cl
 @pytest.mark.parametrize("replica_count", [0, 1])
 def test_old_or_damaged_checkpoint_is_not_used(create_cluster, replica_count):
     def list_stored_blocks(checkpoint):
-        offsets = range(PAGE_BYTES, 2 * PAGE_BYTES, ENTRY_BYTES)
-        return {offset for offset in offsets if any(checkpoint[offset : offset + ENTRY_BYTES])}
+        token_counts = parse_token_counts(checkpoint[PAGE_BYTES:])
+        return {block for block, token_count in enumerate(token_counts) if token_count}
 
     def reboot_with_checkpoint(checkpoint, *, has_takeover=False):
         status = cluster.wait_for_state("healthy")
@@ -88,7 +97,7 @@ def test_old_or_damaged_checkpoint_is_not_used(create_cluster, replica_count):
         assert list_stored_blocks(old_checkpoint) < list_stored_blocks(damaged_checkpoint)
         reboot_with_checkpoint(old_checkpoint)
         reboot_with_checkpoint(old_checkpoint, has_takeover=True)
-        # The index ends within 16 pages, and stays valid.
+        # This range has the used slots of layer 0. The used index entries precede it.
         damaged_checkpoint[16 * PAGE_BYTES : 64 * PAGE_BYTES] = bytes(48 * PAGE_BYTES)
         reboot_with_checkpoint(damaged_checkpoint)
 
@@ -113,7 +122,11 @@ def test_kv_of_a_deleted_session_leaves_every_disk(create_cluster):
     def complete_session(seed):
         completion = cluster.complete_request(create_body(seed, PROMPT_LENGTH, max_tokens=5))
         wait_for_stored_blocks(cluster, seed * PROMPT_BLOCK_COUNT)
+        wait_until(lambda: count_stored_tokens() >= seed * PROMPT_LENGTH, "the tail is stored")
         return f"/v1/sessions/{completion['id']}"
+
+    def count_stored_tokens():
+        return min(sum(parse_token_counts(data)) for data in read_checkpoints(cluster))
 
     def list_pages():
         return [split_nonzero_parts(data, PAGE_BYTES) for data in read_checkpoints(cluster)]
