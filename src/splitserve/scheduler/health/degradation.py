@@ -23,6 +23,7 @@ MIN_WINDOW_S = 1.5
 WINDOW_STEP_COUNT = 20
 MAX_WINDOW_GROWTH = 1.02  # Per update, so that a degradation does not postpone its own detection.
 MIN_SLOWDOWN = 1.3
+MIN_CORRECTION = 1.1  # The smallest factor by which a degradation's first estimate is raised.
 # The smallest excess that is a degradation: in seconds, and as a share of a step's latency.
 MIN_DEVICE_EXCESS_S, MIN_DEVICE_EXCESS_SHARE = 0.001, 0.04
 MIN_NETWORK_EXCESS_S, MIN_NETWORK_EXCESS_SHARE = 0.004, 0.1
@@ -202,7 +203,10 @@ class DegradationMonitor:
         known_s = degradation.excess.median_s
         if degradation.component is Component.DEVICE:  # In a ring, its stage may have changed.
             known_s = (degradation.slowdown - 1) * excess.reference_s
-        if excess.lower_s > MIN_SLOWDOWN * known_s:
+        # The window that detected it still had samples from before its onset.
+        is_recent = self._count_windows_since(degradation.started_at) < 1
+        is_underestimated = is_recent and excess.median_s > MIN_CORRECTION * known_s
+        if is_underestimated or excess.lower_s > MIN_SLOWDOWN * known_s:
             degradation.excess = excess
         elif is_held_down:
             return

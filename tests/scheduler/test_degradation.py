@@ -1,0 +1,23 @@
+"""The reported slowdown loses the bias of its first window, and then stays stable."""
+
+from unittest.mock import Mock
+
+import pytest
+
+from splitserve.clock import Clock
+from splitserve.scheduler.health.degradation import MIN_WINDOW_S, DegradationMonitor
+from splitserve.scheduler.health.latency import Excess, LatencyTable, Measurements
+
+REFERENCE_S = 0.01
+
+
+@pytest.mark.parametrize(("window_count", "expected_slowdown"), [(0.5, 1.5), (1.5, 1.42)])
+def test_estimate_is_corrected_only_in_the_window_after_detection(window_count, expected_slowdown):
+    clock, latencies = Clock(0), Mock(LatencyTable)
+    monitor = DegradationMonitor(clock, latencies, can_avoid=True)
+    for lower_share, median_share in ((0.35, 0.42), (0.5, 0.5)):
+        excess = Excess(lower_share * REFERENCE_S, median_share * REFERENCE_S, REFERENCE_S)
+        latencies.measure_excesses.return_value = Measurements({0: excess}, {}, {})
+        monitor.update_degradations(0.02, 1, {0: [1], 1: [0]}, set())
+        clock.now += window_count * MIN_WINDOW_S
+    assert monitor.get_slowdown(0) == pytest.approx(expected_slowdown)
