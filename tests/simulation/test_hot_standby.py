@@ -7,6 +7,7 @@ import pytest
 from splitserve.placement.replication import Replication
 from splitserve.protocol.scheduler import StartSequence
 from splitserve.protocol.worker import Poll
+from splitserve.scheduler.shadow import ShadowCore
 from splitserve.tokenlog.records import LeaderRecord
 from tests.simulation import rollback
 from tests.simulation.engine import ViolationError
@@ -119,6 +120,24 @@ def test_takeover_transfers_no_inventory_and_no_followed_prompt(monkeypatch):
     commands = [command for batch in batches for command in batch.commands]
     resumed = [c for c in commands if isinstance(c, StartSequence) and c.request is None]
     assert resumed
+    check_recovery(world)
+
+
+@pytest.mark.parametrize("disabled_method", ["_index_blocks", "take_recovery"])
+def test_omitted_request_that_the_shadow_lacks_is_sent_again(monkeypatch, disabled_method):
+    def record_starts(self, batch):
+        starts.extend(command for command in batch.commands if isinstance(command, StartSequence))
+        receive_commands(self, batch)
+
+    monkeypatch.setattr(ShadowCore, disabled_method, lambda *_: None)
+    world = start_world(0, copy_counts=(2,))
+    world.leader.kill()
+    starts, receive_commands = [], SimulatedGroup.receive_commands
+    monkeypatch.setattr(SimulatedGroup, "receive_commands", record_starts)
+    world.engine.run_for(2)
+    omitted_tags = [start.tag for start in starts if start.request is None]
+    assert len(omitted_tags) == len(set(omitted_tags)) > 0
+    assert set(omitted_tags) <= {start.tag for start in starts if start.request}
     check_recovery(world)
 
 

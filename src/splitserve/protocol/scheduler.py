@@ -77,7 +77,7 @@ class RemoveMember(Message):
 class StartSequence(Message):
     assignment_id: int  # New for each start, so that output from before a stop is ignored.
     tag: int
-    request: SessionRequest | None  # None if the process has kept it from `IndexBlocks`.
+    request: SessionRequest | None  # None if the process should have it from `IndexBlocks`.
     token_ids: list[int]  # Generated so far.
 
 
@@ -136,6 +136,7 @@ class GroupOutput(Message):
     logprobs: dict[int, bytes] = {}  # By row, for the tokens that have them.
     finish_reasons: dict[int, FinishReason] = {}  # By assignment id.
     declined_assignment_ids: list[int] = []  # Ended, because the pool is too full for them.
+    retry_assignment_ids: list[int] = []  # Not started, because the omitted request was not kept.
 
     def add_token(self, assignment_id: int, tag: int, position: int, token_id: int) -> None:
         self.assignment_ids.append(assignment_id)

@@ -53,6 +53,10 @@ class AssignmentTable:
         self.output.declined_assignment_ids.append(assignment_id)
         self.mark_output_urgent()
 
+    def request_retry(self, assignment_id: int) -> None:
+        self.output.retry_assignment_ids.append(assignment_id)
+        self.mark_output_urgent()
+
     def mark_output_urgent(self) -> None:
         self.is_output_urgent = True
 

@@ -313,7 +313,10 @@ class SchedulerCore:
 
     def _start_sequence(self, start: messages.StartSequence) -> None:
         if start.request is None:
-            sequence = self._recovery.sequences.pop(start.tag)
+            sequence = self._recovery.sequences.pop(start.tag, None)
+            if sequence is None:  # The shadow skipped it, or followed another placement.
+                self.assignments.request_retry(start.assignment_id)
+                return
             sequence.tokens[sequence.prompt_length :] = array("i", start.token_ids)
             self._scheduler.start_sequence(start.assignment_id, sequence)
             return

@@ -115,6 +115,7 @@ class SessionManager:
                 self.admission.confirm_assignments(group, message)
                 self.table.handle_output(message)
                 self.admission.requeue_declined_sessions(message.declined_assignment_ids)
+                self.admission.retry_assignments(message.retry_assignment_ids)
             case GroupStatus():
                 group.record_status(message, self._clock.now)
             case BlocksRecovered(chain_lengths, indexed_tags):

@@ -148,6 +148,12 @@ class AdmissionController:
                 self._decline_reasons.setdefault(assignment.session, reason)
                 self._requeue_session(assignment)
 
+    def retry_assignments(self, assignment_ids: list[int]) -> None:
+        """Queue the sessions whose group lacks their request. A request is omitted only once."""
+        for assignment_id in reversed(assignment_ids):
+            if assignment := self.assignments_by_id.get(assignment_id):
+                self._requeue_session(assignment)
+
     def requeue_group_sessions(self, group: GroupView) -> None:
         """Queue the sessions of a group whose scheduler is gone."""
         for assignment in reversed(list(self.running.values())):
