@@ -30,6 +30,8 @@ None of the rejected options was built, so they have no measurements.
 | A journal node answers 410 on its peer port | The last node would wait forever for an etcd quorum that has left. So would a directory restored from before the migration |
 | An empty node asks its peers before it starts a store | It would start an empty journal, and the other two would take that as the end of the migration |
 | Three empty nodes start the journal only with `--create` | After a start with no volumes mounted, each corrected node saw a journal peer and skipped its copy. All three ended in version 2 with an empty journal and advised `--create`, after which etcd's files would be erased |
+| The 410 response says whether `--create` started the journal empty, and then a node with etcd data exits | After `--create` with no volumes mounted, each corrected node joined the empty journal and erased its etcd data |
+| Only a marker that is installed with the node's own copy permits the erasure | A journal migrated from other data would erase this node's. etcd's cluster id is no proof, because equal member lists give equal ids. The cost is that a directory from before the migration keeps its files until the operator deletes them |
 
 A first design let an empty node start the journal at once and return to etcd if a peer ran it. After a
 total restart with one directory from before the migration, two intact nodes that were still opening their

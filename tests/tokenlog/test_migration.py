@@ -6,6 +6,7 @@ MIGRATION_SEED_COUNT=N runs N crash schedules.
 import itertools
 import os
 import random
+import zlib
 from functools import partial
 
 import msgspec
@@ -64,6 +65,13 @@ def start_upgraded_nodes(cluster, *names):
     cluster.store_kind = StoreKind.JOURNAL
     for name in names:
         cluster.start_node(name)
+
+
+def hash_etcd_files(cluster, name):
+    paths = (cluster.directory / name / "etcd").rglob("*")
+    checksums = {path: zlib.crc32(path.read_bytes()) for path in paths if path.is_file()}
+    assert checksums
+    return checksums
 
 
 async def assert_migration_completes(cluster, expected_contents):
@@ -133,6 +141,31 @@ async def test_start_on_empty_directories_does_not_prevent_the_migration(cluster
     await assert_migration_completes(cluster, expected_contents)
 
 
+async def test_journal_created_on_empty_directories_does_not_replace_etcd_data(cluster):
+    def restore_volume(name):
+        cluster.kill_nodes(name)
+        cluster.wipe_directory(name)
+        (cluster.directory / f"{name}.volume").rename(cluster.directory / name)
+
+    expected_contents = await populate_logs(cluster)
+    cluster.kill_nodes(*NAMES)
+    cluster.store_kind = StoreKind.JOURNAL
+    for name in NAMES:
+        (cluster.directory / name).rename(cluster.directory / f"{name}.volume")
+        cluster.start_node(name, "--create")
+    await cluster.wait_until_healthy()
+    for name in NAMES[:-1]:
+        restore_volume(name)
+        expected_checksums = hash_etcd_files(cluster, name)
+        cluster.start_node(name)
+        assert await wait_until(cluster.processes[name].poll) == 1
+        assert "--create started without it" in cluster.read_output(name)
+        assert hash_etcd_files(cluster, name) == expected_checksums
+    restore_volume(NAMES[-1])
+    start_upgraded_nodes(cluster, *NAMES)
+    await assert_migration_completes(cluster, expected_contents)
+
+
 async def test_directory_from_before_the_migration_joins_the_journal(cluster):
     await cluster.back_up_directory("log-0")
     expected_contents = await populate_logs(cluster)
@@ -147,8 +180,14 @@ async def test_directory_from_before_the_migration_joins_the_journal(cluster):
     assert "cannot return to etcd" in cluster.read_output("log-0")
 
     cluster.restore_directory("log-0")
+    expected_checksums = hash_etcd_files(cluster, "log-0")
     start_upgraded_nodes(cluster, "log-0")
-    await assert_migration_completes(cluster, expected_contents)
+    await cluster.wait_until_healthy()
+    assert await read_logs(cluster) == expected_contents
+    assert bit_flips.find_pattern(cluster.directory / "log-0", f"{SECRET}-7.".encode())
+    # Nothing proves that the journal descends from these files.
+    assert "etcd's files are kept" in cluster.read_output("log-0")
+    assert hash_etcd_files(cluster, "log-0") == expected_checksums
 
 
 async def test_running_coordinator_follows_a_rolling_migration(cluster):

@@ -136,8 +136,7 @@ class Migration:
                 yield from ((item.key, item.value) for item in page)
 
         loop, path = asyncio.get_running_loop(), self._directory.import_path
-        shutil.rmtree(path, ignore_errors=True)
-        path.mkdir(mode=0o700)
+        self._directory.start_import()
         for name in await self._list_cluster_names():
             logger.info("copying the log of cluster %s from etcd to the journal", name)
             items = iterate_items(self._read_log(KeySpace(name)))

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import shutil
 import time
 from urllib.parse import urlsplit
 
@@ -55,7 +54,6 @@ async def serve_log(config: MemberConfig, store_kind: StoreKind, mode: StartMode
         else:
             if not directory.is_journal:
                 mode = await _prepare_journal(config, directory, mode)
-                directory.set_format_version(FORMAT_VERSION)
             await _run_journal(config, directory, mode)
 
 
@@ -67,13 +65,13 @@ async def _run_etcd(config: MemberConfig, directory: LogDirectory, mode: StartMo
 async def _prepare_journal(
     config: MemberConfig, directory: LogDirectory, mode: StartMode
 ) -> StartMode:
-    """Wait until no log depends on etcd, and return the journal's start mode."""
+    """Wait until no log depends on etcd, switch to the journal, and return its start mode."""
     client_urls = [address.client_url for address in config.members.values()]
     async with (
         create_http_session(config.credentials) as session,
         EtcdClient(client_urls, config.credentials) as client,
     ):
-        if await peers.has_journal_peer(session, config):
+        if await peers.find_journal_peers(session, config):
             if mode is StartMode.FORCE_NEW_CLUSTER:
                 raise UserError(
                     f"--dir {config.directory} holds a log on etcd, but another node runs the "
@@ -85,9 +83,24 @@ async def _prepare_journal(
                 Migration(config, directory, client).run(),
                 _wait_for_journal_peer(session, config),  # Then etcd may have no quorum anymore.
             )
+        journals = await peers.find_journal_peers(session, config)
+    has_copy = directory.journal_path.exists()
+    if journals:
+        was_created_empty = all(journal.was_created_empty for journal in journals)
+    else:
+        was_created_empty = mode is StartMode.CREATE and not has_copy
+    if was_created_empty and directory.etcd.has_data():
+        raise UserError(
+            f"--dir {config.directory} holds a log on etcd, but the other nodes run a journal that "
+            "--create started without it. The data is kept. To migrate it, stop all log nodes, "
+            "then start each with its etcd directory. To discard it, use an empty --dir"
+        )
+    directory.set_format_version(FORMAT_VERSION)
+    if was_created_empty:
+        directory.mark_created_empty()
     # A verified copy permits creation, because etcd may have had no log at all. The recovery
     # flags have been applied to etcd, and must not be applied a second time.
-    may_create = mode is StartMode.CREATE or directory.journal_path.exists()
+    may_create = mode is StartMode.CREATE or has_copy
     return StartMode.CREATE if may_create else StartMode.NORMAL
 
 
@@ -102,7 +115,7 @@ async def _do_peers_use_etcd(
     await wait_for_ports(config)
     warning_time = time.monotonic() + WARNING_INTERVAL_S
     async with peers.serve_state(config, peers.Stopped(None)):
-        while not await peers.has_journal_peer(session, config):
+        while not await peers.find_journal_peers(session, config):
             states = await peers.probe_peers(session, config)
             if any(state and state.has_history for state in states.values()):
                 return True
@@ -126,7 +139,7 @@ def _describe_missing_data(name: str, missing_names: str) -> str:
 
 
 async def _wait_for_journal_peer(session: aiohttp.ClientSession, config: MemberConfig) -> None:
-    while not await peers.has_journal_peer(session, config):
+    while not await peers.find_journal_peers(session, config):
         await asyncio.sleep(POLL_INTERVAL_S)
 
 
@@ -142,9 +155,16 @@ async def _run_journal(config: MemberConfig, directory: LogDirectory, mode: Star
         start_mode=mode,
     )
     await wait_for_ports(config)
+    state = peers.Journal(directory.was_created_empty)
     try:
-        async with peers.serve_state(config, peers.Journal()), asyncio.TaskGroup() as tasks:
-            if directory.etcd.list_paths():
+        async with peers.serve_state(config, state), asyncio.TaskGroup() as tasks:
+            if directory.has_uncopied_etcd_data():
+                logger.error(
+                    "etcd's files are kept, because this node did not copy them and the journal "
+                    "may lack their sessions. If no session is missing, delete %s",
+                    ", ".join(map(str, directory.etcd.list_paths())),
+                )
+            elif directory.is_erasure_pending or directory.etcd.list_paths():
                 tasks.create_task(_erase_etcd_files(journal_config, directory))
             await run_log_node(journal_config)
     except ExceptionGroup as errors:
@@ -163,6 +183,5 @@ async def _erase_etcd_files(config: NodeConfig, directory: LogDirectory) -> None
         if log_names and all(await asyncio.gather(*map(is_voter, log_names))):
             break
         await asyncio.sleep(POLL_INTERVAL_S)
-    await asyncio.to_thread(shutil.rmtree, directory.import_path, ignore_errors=True)
-    await asyncio.to_thread(directory.etcd.delete_files)
+    await asyncio.to_thread(directory.erase_etcd_files)
     logger.info("the log has migrated to the journal, and etcd's files are erased")

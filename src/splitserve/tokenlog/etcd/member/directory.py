@@ -35,6 +35,10 @@ class MemberDirectory:
     def is_empty(self) -> bool:
         return not (self._previous_path.exists() or any(self.data_path.glob("member/wal/*.wal")))
 
+    def has_data(self) -> bool:
+        """A database without its WAL cannot start a member, but still holds the records."""
+        return not self.is_empty() or self.get_database_size() > 0
+
     def list_paths(self) -> list[Path]:
         paths = self._peer_ca_path, self._previous_path, self.data_path, self._learner_marker
         return [path for path in paths if path.exists()]

@@ -36,8 +36,10 @@ class Running(msgspec.Struct, frozen=True):
     has_history: bool  # Whether the cluster has ever committed a write.
 
 
-class Journal:
+class Journal(msgspec.Struct, frozen=True):
     """The node runs the quorum journal. To an etcd supervisor, it is unreachable."""
+
+    was_created_empty: bool  # By `--create`, so it has no data from etcd.
 
 
 MemberState = Stopped | Running | None  # None if unreachable.
@@ -80,9 +82,8 @@ async def serve_state(config: MemberConfig, state: Stopped | Journal) -> AsyncIt
         if not config.credentials and is_browser_request(request.headers.items()):
             return web.Response(status=403)
         if is_current and request.path == _STATE_PATH.format(name=config.name):
-            if isinstance(state, Journal):
-                return web.Response(status=HTTPStatus.GONE)
-            return web.Response(body=msgspec.json.encode(state))
+            status = HTTPStatus.GONE if isinstance(state, Journal) else HTTPStatus.OK
+            return web.Response(status=status, body=msgspec.json.encode(state))
         response = web.Response(status=503)
         response.force_close()  # So that the sender's next request can reach etcd.
         return response
@@ -109,16 +110,19 @@ async def probe_peers(
     return dict(zip(probes, await asyncio.gather(*probes.values()), strict=True))
 
 
-async def has_journal_peer(session: aiohttp.ClientSession, config: MemberConfig) -> bool:
-    async def is_journal(name: str) -> bool:
+async def find_journal_peers(session: aiohttp.ClientSession, config: MemberConfig) -> list[Journal]:
+    async def probe_journal(name: str) -> Journal | None:
         url = config.members[name].peer_url + _STATE_PATH.format(name=name)
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_S), session.get(url) as response:
-                return response.status == HTTPStatus.GONE
-        except (aiohttp.ClientError, OSError):
-            return False
+                if response.status != HTTPStatus.GONE:
+                    return None
+                return msgspec.json.decode(await response.read(), type=Journal)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError):
+            return None
 
-    return any(await asyncio.gather(*map(is_journal, config.members.keys() - {config.name})))
+    states = await asyncio.gather(*map(probe_journal, config.members.keys() - {config.name}))
+    return list(filter(None, states))
 
 
 async def check_cluster_version(
