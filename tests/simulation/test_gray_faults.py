@@ -104,6 +104,18 @@ def test_briefly_slow_worker_gets_its_layers_back_despite_a_fixed_cost(fault, st
     assert world.get_mover().route == healthy_route
 
 
+def test_loaded_ring_recovers_its_rate_as_soon_as_a_slow_worker_is_unloaded():
+    world = TimedRingWorld(Ring(8, PROFILE.session_count, BackupLayout.MIXED))
+    world.wait_until_healthy()
+    world.clients = [users := Users(world)]
+    world.engine.run_for(WARM_UP_S)
+    inject_gray_fault(world, 3, "slow:10")
+    world.engine.run_for(SETTLING_S - 0.5)
+    early_rate = users.measure_load(0.5).mean_rate
+    world.engine.run_for(2)
+    assert early_rate > 0.9 * users.measure_load(1).mean_rate
+
+
 def test_small_network_delay_moves_no_layers():
     world = TimedRingWorld(Ring(7, PROFILE.session_count, BackupLayout.MIXED))
     world.wait_until_healthy()

@@ -238,8 +238,8 @@ class SchedulerCore:
     def _update_degradations(self) -> None:
         if self.ring and self.ring.mover.is_moving:
             self.degradation.record_layer_move()
-            if self.degradation.degradations:  # A slow device's queue ends with the move.
-                self._depth.discard_reduction()
+        if self.ring and self.degradation.degradations and not self.ring.is_idle():
+            self._depth.discard_reduction()  # A slow device's queue ends with the old route.
         latency_s, sequence_count = self.detector.step_latency_s, len(self.cursors.sequences)
         peers, restoring_ids = self.replicas.find_alternatives(), self.replicas.find_restoring_ids()
         if self.degradation.update_degradations(latency_s, sequence_count, peers, restoring_ids):

@@ -133,7 +133,7 @@ class RingController:
             self._detector.poll_workers(URGENT_POLL_INTERVAL_S)
         else:
             self._routed_at = self._clock.now
-        is_due = not self._is_idle() and self._move_timer.restart_if_due()
+        is_due = not self.is_idle() and self._move_timer.restart_if_due()
         if not (is_due or self._has_replicas_changed or levels != self._levels):
             return
         if self._has_replicas_changed or levels != self._levels:
@@ -148,7 +148,8 @@ class RingController:
             for worker_id, order in self.mover.plan_loads(list_active_routes()).items():
                 self._assign_shards(worker_id, order)
 
-    def _is_idle(self) -> bool:
+    def is_idle(self) -> bool:
+        """Return whether no shard is moving, and no step still uses one that has moved."""
         route = self.mover.route
         if self.mover.is_moving or not self._orders:
             return False
