@@ -43,6 +43,19 @@ lowered it from 2.4 s. No rejoin or drain stalled a session for more than 0.24 s
 On six workers, the five survivors are full to the last layer, so nothing can move after a scattered recovery
 without a second stall. `mixed` and `wide` therefore add no helper there.
 
+## The healthy rate of seven workers
+
+`mixed` misses 20 tokens/s in the model. Its rate varies from 19.5 to 19.8 between runs, and none of these closed the
+gap, so none was kept. Each is one run. A stage of twelve layers keeps its device about 90% busy.
+
+| Change | Tokens/s | Largest read, layers |
+|---|--:|--:|
+| None, with a pipeline depth of 11.7 | 19.5 | 3 |
+| A fixed depth of 8, 12 or 12.8 | 17.4, 19.6, 19.4 | 3 |
+| 8 bytes of KV addressing per token instead of 16 | 19.7 | 3 |
+| The helper with the fewest backups | 19.8 | 4 |
+| One layer per helper instead of three | 19.5 | 4 |
+
 ## Smaller choices
 
 | Choice | Effect on seven workers |
@@ -53,6 +66,7 @@ without a second stall. `mixed` and `wide` therefore add no helper there.
 
 Six workers hold 168 full contexts, not the paper model's 175. The contexts are longer, backups on disk keep
 their tails in memory, and after a failure one worker has both the embedding and the output matrix.
+170 would need 691 MB of that worker's 687, and 688 MB even without the second matrix.
 
 The pool's size comes from a bisection over the real planner, because those three terms depend on the layout. That
 takes 0.2 to 1.3 s, once. One layout takes 20 to 70 ms, and a failover's route under 10 ms.

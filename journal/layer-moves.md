@@ -27,7 +27,7 @@ move protocol to recover. A wrong decision costs a rejected step, since workers 
 
 | Rule | Without it |
 |---|---|
-| Start loading after 0.1 s of silence, but evict only idle backups for the next 0.2 s, and a served layer only once another worker has it | Waiting for the 0.3 s threshold adds 0.2 s to every freeze. Evicting at once makes a 0.2 s pause cost a reload of seconds. With 0.4 s instead of 0.2, a worker without idle backups started late, and seven workers stalled for 2.4 s |
+| Start loading after 75 ms of silence, but evict only idle backups for the next 0.2 s, and a served layer only once another worker has it | Waiting for the 0.3 s threshold adds 0.2 s to every freeze. Evicting at once makes a 0.2 s pause cost a reload of seconds. With 0.4 s instead of 0.2, a worker without idle backups started late, and seven workers stalled for 2.4 s |
 | A returning worker gets layers only when all of its replicas are in sync | Its link would carry activations while it still catches up |
 | Lag is measured against replicas in memory, but being in sync also needs 99% of what replicas on disk have | Only memory can be fetched from. A worker that restarts empty would be its own reference, end the failover, and have every context recomputed |
 | Hold a worker down for twice its recent downtime, from the second failure on | Each flap is a stall. In the simulation, pauses of 1.5 s every 4 s stall nobody from the fourth on |
@@ -50,6 +50,25 @@ move protocol to recover. A wrong decision costs a rejected step, since workers 
   guess, that the mover replanned in mid-failover, was true but changed nothing. The model has no such loader.
 - **A returning worker made all others appear to lag,** probably because its fresh report counted as missed KV.
   Blocks that are still growing are now exempt. The machine was overloaded, so the cause is not certain.
+
+## Short pauses
+
+On seven separate machines, healthy workers were often silent for about 120 ms. The simulation had no such pauses.
+
+| Observed | Cause | Change |
+|---|---|---|
+| The route was interrupted for 20 ms, and backups were read again | Loading started after a fixed 0.1 s | The delay is 1.5 times the group's longest recent pause, with a half-life of 2 min |
+| One pause moved all of a worker's layers away for 12 s | It counted as the second failure after a reboot | Pauses have a damper of their own |
+| The state was `degraded` for 0.5 s every few seconds | Any suspicion counted as lost redundancy | In a ring, a single brief suspicion does not |
+| A returned worker was drained again while its layers moved back | It had 9 ms more delay than its peers | Only a severe delay, 12 ms, drains a worker |
+
+A fixed delay of 0.2 s would add 0.1 s to every freeze. The adaptive one costs that only on hosts that pause, and lets
+its minimum fall to 75 ms: ten modelled workers stall for 0.77 s instead of 0.815 s (one run each). The first pause
+after a quiet period still evicts backups.
+
+After a power loss of all seven, workers read 830 to 940 MB for ranges of 500 MB. Replicas lagged briefly as their
+peers' layers reached memory, and each lag planned the failover again. A failover now keeps its target while that can
+run. A test of the mover reproduces the delay, but the loader's restarted reads may have caused part of it.
 
 ## Changing the layout
 
