@@ -27,9 +27,18 @@ The 1.5 row pays for its trial: the rate is near 20 for 2.3 s before the session
 sessions and a worker that is three times slower, the slowest had 19.1 tokens/s, and 17.8 after that worker was killed.
 
 A ring of eight at full load has a mean of 11.7 tokens/s while a worker that is three times slower keeps its ten
-layers, 18.8 once it has four, and about 18 with that worker dead. With six sessions, a worker that is ten times slower
-needs about 6 s to get down to one layer. With 20% loss the ring has 34 tokens/s, against 40 without the worker.
-Those two miss the target of 90% within 5 s.
+layers, 18.8 once it has four, and about 18 with that worker dead. With 20% loss the ring has 34 tokens/s, against
+40 without the worker, which misses the target of 90% within 5 s.
+
+A worker that is ten times slower at first needed about 6 s to get down to one layer. A later run needed 3.7 s: 1.85 s
+to be detected, and then three reads per neighbour. At full load its queue also lowered the pipeline depth, so the
+fifth second had 14.4 tokens/s, against 18.6 with that worker dead. The depth now stays at least at its default until
+the old route is empty. Restoring the depth from before the fault instead gained nothing in the test.
+
+A recovered worker could stay marked as slow for ever: with a fixed cost of 4 ms per stage, its short stage looked
+2.1 times slower. A degradation now also ends once the device is 1.3 times faster than recorded, and a fixed cost can
+explain the rest. By calculation that still fails if about two thirds of a stage's time are fixed. A periodic retry
+would cover that case, but would give a really slow worker all of its layers back each time.
 
 ## Design
 
