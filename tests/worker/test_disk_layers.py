@@ -234,6 +234,21 @@ async def test_damaged_weights_are_reported_and_downloaded_again(
     assert pair.backup.served_bytes == served_bytes + blob.size
 
 
+async def test_first_damage_has_all_layers_verified_before_the_problem_ends(
+    pair, monkeypatch, tmp_path
+):
+    monkeypatch.setattr(disk_monitor, "PROBLEM_DURATION_S", 0)
+    blobs = {blob.get_digest(): blob for buffer in LAST_SHARD.buffers for blob in buffer.blobs}
+    for digest, blob in blobs.items():
+        (tmp_path / "1" / BLOB_DIRECTORY / digest).write_bytes(flip_bit(blob.read_data(), 30))
+    expected_bytes = pair.backup.served_bytes + sum(blob.size for blob in blobs.values())
+    monkeypatch.setattr(disk_scrub, "MIN_PAUSE_S", 0.2)
+    await pair.wait_for_problem("weights on the disk could not be read")
+    await pair.backup.wait_for_report(lambda report: not report.disk_problem)
+    monkeypatch.setattr(disk_scrub, "MIN_PAUSE_S", 3600)
+    await wait_until(lambda: pair.backup.served_bytes == expected_bytes)
+
+
 async def test_read_that_hangs_cannot_write_to_the_layer_later(pair, expected_tokens, monkeypatch):
     released, started, finished = threading.Event(), [], []
 

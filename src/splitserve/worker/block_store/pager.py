@@ -188,7 +188,7 @@ class Pager:
     def _record_damage(self, layer: int, blocks: Blocks) -> None:
         # A power loss tears the last writes of a process, which is no fault of the disk.
         if not self._pages.is_restored[layer, blocks].all():
-            self._disk.monitor.record_problem("KV on the disk was damaged, and has been discarded")
+            self._disk.monitor.record_damage("KV on the disk was damaged, and has been discarded")
 
     def _record_read_error(self, error: OSError) -> None:
         cause = error.strerror or "timeout"

@@ -29,6 +29,7 @@ class DiskMonitor:
         # Emulated workers share one real disk, which must not be their limit.
         self.uses_page_cache = throttle is not None
         self.read_bytes = 0
+        self.is_scrub_due = False  # Damage was found, and the other layers are not verified yet.
         self._throttle = throttle
         self._lock = threading.Lock()
         self._start_times: list[float] = []  # Of the running transfers, oldest first.
@@ -49,7 +50,8 @@ class DiskMonitor:
     def problem(self) -> str | None:
         if self.is_hung:
             return f"the disk has not completed a request for {HANG_TIMEOUT_S:g} s"
-        return self._problem if time.monotonic() < self._problem_expiry else None
+        is_current = self.is_scrub_due or time.monotonic() < self._problem_expiry
+        return self._problem if is_current else None
 
     def get_status(self) -> DiskStatus:
         with self._lock:
@@ -60,6 +62,11 @@ class DiskMonitor:
         if problem != self.problem:
             logger.warning(problem)
         self._problem, self._problem_expiry = problem, time.monotonic() + PROBLEM_DURATION_S
+
+    def record_damage(self, problem: str) -> None:
+        """Report `problem` at least until all layers on disk have been verified."""
+        self.record_problem(problem)
+        self.is_scrub_due = True
 
     @contextlib.contextmanager
     def track_read(self, byte_count: int, *, is_sequential: bool = True) -> Iterator[None]:

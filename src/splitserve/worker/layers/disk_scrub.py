@@ -1,6 +1,7 @@
 """Verifies the layers on disk, so that damage is repaired before a failover needs them.
 
-Its reads also keep the measured rate of the disk current.
+Its reads also keep the measured rate of the disk current. Damage is seldom confined to one file,
+so it starts an urgent pass, which uses half of the disk's time.
 """
 
 import asyncio
@@ -26,20 +27,27 @@ _Check = tuple[int, Callable[[memoryview], Awaitable[object]]]  # With the scrat
 
 async def scrub_disk_layers(layers: LayerSet, pager: Pager, store: BlobStore) -> NoReturn:
     scratch, duration_s = memoryview(b""), 0.0
+    monitor = store.disk.monitor
     while True:
         await asyncio.sleep(MIN_PAUSE_S)
+        is_urgent = monitor.is_scrub_due
         checks = list(_list_checks(layers, pager, store))
         random.shuffle(checks)  # Every load interrupts a pass.
         for size, run_check in checks:
-            await asyncio.sleep(max(duration_s / MAX_DISK_SHARE, MIN_PAUSE_S))
-            if store.disk.monitor.is_hung:  # Every check would fail, and discard intact data.
-                continue
+            if monitor.is_scrub_due and not is_urgent:
+                break
+            pause_s = duration_s if is_urgent else max(duration_s / MAX_DISK_SHARE, MIN_PAUSE_S)
+            await asyncio.sleep(pause_s)
+            while monitor.is_hung:  # Every check would fail, and discard intact data.
+                await asyncio.sleep(MIN_PAUSE_S)
             if len(scratch) < size:  # Populated, because page faults would lower the measured rate.
                 flags = mmap.MAP_PRIVATE | mmap.MAP_POPULATE
                 scratch = memoryview(await asyncio.to_thread(mmap.mmap, -1, size, flags))
             started_at = time.monotonic()
             await run_check(scratch[:size])
             duration_s = min(time.monotonic() - started_at, MAX_PAUSE_S * MAX_DISK_SHARE)
+        if is_urgent:
+            monitor.is_scrub_due = False
 
 
 def _list_checks(layers: LayerSet, pager: Pager, store: BlobStore) -> Iterator[_Check]:

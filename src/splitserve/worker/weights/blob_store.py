@@ -95,7 +95,7 @@ class BlobStore:
             if (blob_size := self._sizes.pop(digest, None)) is not None and is_intact:
                 self._sizes[digest] = blob_size
         if not is_intact:
-            self.disk.monitor.record_problem(f"weights on the disk could not be read: {cause}")
+            self.disk.monitor.record_damage(f"weights on the disk could not be read: {cause}")
         self._metadata_thread.submit(self._update_file, digest)
         return is_intact
 
