@@ -1,0 +1,82 @@
+# The promises on a ring of seven shared machines
+
+The [earlier checks](separate-machines.md) predate rings, the quorum journal and the hot standby. This one
+covers them together, on machines that share all roles, so that one fault hits several roles.
+
+**None of 2,946,140 tokens was wrong, repeated, skipped or lost. The worst stall after a fault of one
+machine was 3.9 s. Damage on one worker's disk followed by its neighbour's failure stalled sessions for 16.9 s.**
+
+## Method
+
+Seven virtual machines with 8 cores each ran one worker of a `--workers 7` ring, with mutual TLS. Machines 0, 2
+and 4 also ran a log node, 1 and 3 a coordinator, and 5 and 0 a gateway. The model, step time, memory and disk
+cap were those of `roverlake`. The links were tunnels with a round trip of at least 2 ms, and **had no
+40 Mbit/s cap**, so recovery was faster than the profile allows. Speeds vary between such machines. A power
+loss dropped unsynced writes, and a silent one also sent no resets.
+
+An eighth machine ran 200 clients with unshared contexts of about 7,000 tokens. Each cycled through six
+seeded requests for 150 to 750 tokens, and resumed on the other gateway after an error or 2.5 s of silence. Short
+requests tested admission. The recorder and the checker use only HTTP and `splitserve reference`.
+
+| Promise | Check |
+|---|---|
+| P1 | Every token equals the reference, and every chunk's position equals the count received |
+| P2 | Every resume joins exactly, and every accepted session is read again at the end |
+| P3 | No gap between tokens exceeds 10 s after one machine's fault; no process exits or logs a traceback |
+| P4 | Only indirectly: P1 after pauses and partitions, and no decrease of the epoch |
+| P5 | Refusals have a documented code and occur only beyond the redundancy; pauses report the right position |
+
+The checker detected each defect that was seeded into a record: a changed, a missing and a repeated token, a
+silent end, an 11 s gap and a truncated stored session.
+
+## Results
+
+Each figure is the worst gap between two tokens of any session, in seconds, from one trial. An outage lasted 5 s
+unless stated. Faults followed a fixed schedule, so several began while the state was still `degraded`.
+
+| Fault | e74a368 | bfc3a22 |
+|---|--:|--:|
+| None | 0.25 | 0.36 |
+| Silent power loss of 6 | 2.01 | |
+| Silent power loss of 1 (the active coordinator; in the second run, the standby) | 2.71 | 2.30 |
+| Power loss of 2 (in the second run, it returned with an old log directory) | 2.34 | 2.07 |
+| Power loss of 3, the active coordinator (silent in the first run) | 2.85 | 2.55 |
+| Power loss of 4 (silent; in the second run, for 2 s, with resets and an empty disk) | 2.50 | 2.11 |
+| Power loss of 5 | 3.07 | |
+| Power loss of 0 (silent for 18 s; in the second run, for 5 s with all clocks wrong) | 3.15 | 3.27 |
+| Isolation of the active coordinator's machine, 8 s | 3.00 | |
+| One-way partition of 2, 8 s | 2.77 | |
+| Cut link between 4 and 5, 12 s | 3.11 | |
+| Pause of the active coordinator's machine | 3.16 | |
+| 5% packet loss on 0, 15 s | 0.73 | |
+| 20% packet loss on the active coordinator's machine, 15 s | 3.88 | |
+| Disk of 2 at 20 operations/s and 4 MiB/s, 20 s | 0.59 | |
+| Full disk on 4, 20 s (its log node reported no failed write) | 0.52 | |
+| Clocks wrong by -10 h to +14 h, 15 s | 0.19 | |
+| 50 flipped bits in each file of 2 | 0.59 | |
+| Power loss of 2 for 2 s, with more flipped bits | 3.05 | |
+| **Beyond the redundancy** | | |
+| Partition of three machines from four, 12 s | 13.8 | 14.9 |
+| Power loss of 5 and 6, a primary and its backup, 12 s | 35.0 | 31.1 |
+| Power loss of all, 4 s | 30.3 | 25.0 |
+| 20 flipped bits in each file of 5, then power loss of 6 for 20 s | | 16.9 |
+| Tokens checked | 1,823,803 | 1,122,337 |
+| Sessions read again | 5,270 | 3,424 |
+
+The first run's power losses of single intact machines and of all, its partitions of one machine or link and
+its pause happened while some contexts still waited for prefill. The second run prefilled all contexts first, and
+had 19.5 tokens/s per session without a fault. In the first run, placeholders replaced the llguidance and
+regex packages, which these requests do not use, and the admission probe waited for its previous request.
+
+## Anomalies
+
+| Observation | Outcome |
+|---|---|
+| Jitter made healthy workers suspect every few seconds, and moved layers away and back | Fixed. The second run stayed `healthy` in its 14 s before the first fault |
+| After the power loss of all, workers with 687 MB of memory read up to 940 MB, in 12 s | Fixed: at most 629 MB, in 8.3 s |
+| Torn writes of a power loss were reported as disk damage | Changed before the second run |
+| A damaged lease file made a worker refuse its own cluster for 15 s | The file now has a checksum. Not run again |
+| Damaged backups were found only when read: the state was `healthy` between such findings | Open at bfc3a22. Resending the damaged weights caused the 16.9 s stall |
+| Of 200 simultaneous new contexts, the last got its first token after 603 s while the others decoded | Open. P3 excludes prefill. Without decoding, all took about 170 s |
+
+Not checked: garbled frames, six or twelve workers, and the 200 ms goal, which applies to pairs.
