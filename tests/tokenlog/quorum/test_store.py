@@ -4,9 +4,10 @@ import asyncio
 
 import pytest
 
-from splitserve.tokenlog.quorum import history
+from splitserve.tokenlog.quorum import history, links
 from splitserve.tokenlog.quorum.client import QuorumStore
 from splitserve.tokenlog.quorum.config import StartMode
+from splitserve.tokenlog.quorum.messages import Commit
 from splitserve.tokenlog.store import (
     DeleteRange,
     Item,
@@ -47,6 +48,28 @@ async def test_reads_return_the_requested_revision(store):
     expected = [[Item(b"a", b"", first), Item(b"b", b"", first)], []]
     assert await store.read_ranges(ranges, first) == expected
     assert await store.get_revision() == second
+
+
+async def commit_without_notification(writer, monkeypatch):
+    """Drop every `Commit` message, so that the nodes accept the entry but do not apply it."""
+
+    def send_unless_commit(connection, message):
+        if not isinstance(message, Commit):
+            connection.send_message(message)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(links, "send_or_drop", send_unless_commit)
+        return await writer.commit_transaction([Put(b"a", b"1")])
+
+
+async def test_revision_includes_a_commit_that_no_node_has_applied(store, monkeypatch):
+    revision = await commit_without_notification(await store.start_term("a"), monkeypatch)
+    assert await store.get_revision() == revision
+
+
+async def test_leader_reads_its_last_entry_after_every_commit_message_is_lost(store, monkeypatch):
+    revision = await commit_without_notification(await store.start_term("a"), monkeypatch)
+    assert await store.read_ranges([ALL_KEYS], revision) == [[Item(b"a", b"1", revision)]]
 
 
 async def test_large_reads_span_pages(store):

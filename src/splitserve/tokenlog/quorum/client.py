@@ -95,7 +95,11 @@ class QuorumStore:
         return writer
 
     async def get_revision(self) -> int:
-        return max(status.replica.revision for status in await self._poll_quorum())
+        """Include this client's last commit, which the nodes apply only after their votes."""
+        revisions = [status.replica.revision for status in await self._poll_quorum()]
+        if self._writer and not self._writer.is_deposed:  # A rollback deposes the writer.
+            revisions.append(self._writer.revision)
+        return max(revisions)
 
     async def read_ranges(
         self, ranges: Sequence[KeyRange], revision: int, confirm: bool = True

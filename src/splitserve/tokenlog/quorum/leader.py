@@ -6,7 +6,7 @@ import time
 from collections.abc import Sequence
 
 from splitserve.tokenlog.quorum.links import ChangeNotifier, NodeLinks
-from splitserve.tokenlog.quorum.messages import GetStatus, Heartbeat, NodeStatus, Vote
+from splitserve.tokenlog.quorum.messages import Commit, GetStatus, Heartbeat, NodeStatus, Vote
 from splitserve.tokenlog.quorum.state import Term, estimate_size
 from splitserve.tokenlog.quorum.writer import Writer
 from splitserve.tokenlog.store import LeadershipLostError, Operation, Put
@@ -37,6 +37,10 @@ class QuorumWriter:
     @property
     def revision(self) -> int:
         return self._core.committed.revision
+
+    @property
+    def is_deposed(self) -> bool:
+        return self._core.is_deposed
 
     async def commit_transaction(self, operations: Sequence[Operation]) -> int:
         if (size := estimate_size(operations)) > MAX_TRANSACTION_BYTES:
@@ -102,10 +106,17 @@ class QuorumWriter:
             self._core.handle_vote(name, response)
         elif response.replica.is_voter:
             self._core.observe_voter(name, response.replica.generation, response.replica.promised)
+            self._resend_commit(response)
         if self._core.is_deposed:
             self.resign_leadership()
         elif self._core.is_idle:
             self._progress.notify_waiters()
+
+    def _resend_commit(self, status: NodeStatus) -> None:
+        """Repair a lost `Commit`, which blocks reads of the last entry until the next proposal."""
+        core, replica = self._core, status.replica
+        if core.is_idle and (replica.promised, replica.revision) == (core.term, self.revision - 1):
+            self._links.send_message(status.name, Commit(core.committed))
 
     def _send_heartbeat(self) -> None:
         # A leader that reaches only a minority must not keep a standby from its quorum.
