@@ -29,6 +29,12 @@ def test_membership_timeouts_follow_the_eviction_timeout():
     assert (timeouts.substitution_s, timeouts.last_replica_s) == (2, 120)
 
 
+@pytest.mark.parametrize("eviction_s", [0.5, 3, 15, 60])
+def test_substitution_does_not_precede_session_migration(eviction_s):
+    timeouts = Timeouts(eviction_s=eviction_s)
+    assert timeouts.substitution_s >= timeouts.migration_delay_s
+
+
 def test_clock_discounts_its_own_pause():
     clock = Clock(100, max_advance_s=0.5)
     assert [clock.advance_to(100.25), clock.advance_to(160)] == [0.25, 0.5]

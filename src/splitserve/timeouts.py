@@ -106,8 +106,11 @@ class Timeouts:
 
     @property
     def substitution_s(self) -> float:
-        """Until a spare joins a shard whose replicas are all down."""
-        return self.eviction_s / 15
+        """Until a spare joins a shard whose replicas are all down.
+
+        Sessions migrate first, so that the other groups share the recomputation of their KV.
+        """
+        return max(self.eviction_s / 15, self.migration_delay_s)
 
     @property
     def fallback_s(self) -> float:
