@@ -17,12 +17,17 @@ from splitserve.tokenlog.quorum.state import (
 MAX_AGE_S = 900.0
 MIN_BYTE_COUNT = 2 * 2**20
 MAX_BYTE_COUNT = 256 * 2**20
+RECORD_OVERHEAD_BYTES = 180  # A `_Record`, the headers of its fields, and its dictionary item.
 MAX_UNDO_ENTRY_COUNT = 300  # At least 3 s of commits. A slower read repeats at a later revision.
 
 
 class _Record(NamedTuple):
     encoded_entry: bytes  # The objects of a small entry take several times as much memory.
     applied_at: float
+
+    @property
+    def byte_count(self) -> int:
+        return len(self.encoded_entry) + RECORD_OVERHEAD_BYTES
 
 
 class History:
@@ -49,7 +54,7 @@ class History:
         if not self._records:
             self._start_revision = revision
         record = self._records[revision] = _Record(msgspec.msgpack.encode(entry), now)
-        self._byte_count += len(record.encoded_entry)
+        self._byte_count += record.byte_count
         if undo is not None:
             self._undo_records[revision] = undo
         self._undo_records.pop(revision - MAX_UNDO_ENTRY_COUNT, None)
@@ -90,5 +95,5 @@ class History:
         return merged
 
     def _remove_entry(self, revision: int) -> None:
-        self._byte_count -= len(self._records.pop(revision).encoded_entry)
+        self._byte_count -= self._records.pop(revision).byte_count
         self._undo_records.pop(revision, None)
