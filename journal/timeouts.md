@@ -19,3 +19,10 @@ passes its own value, and the inequalities apply to it too.
 
 `Clock(max_advance_s=...)` is the one discount of a process's own pause for elapsed time. The journal's
 `LeaderMonitor` has a deadline instead of a periodic reading, and keeps its own rule.
+
+## Substitution and migration
+
+With `--eviction-timeout=3`, a spare joined a lost shard after 0.2 s and served after 0.5 s. The outage thus ended before
+the migration delay of 1 s, and one empty worker recomputed all sessions that two other groups could have shared. The
+group test saw this only if its kills came after the takeover grace period, as on a loaded machine. A delay of 4 s
+before the kills reproduced it. `substitution_s` is now at least `migration_delay_s`. The default is unchanged.

@@ -28,6 +28,8 @@ MAX_WRITE_BUFFER_SIZE = 2 * MAX_BODY_SIZE
 # The kernel drops a connection whose peer acknowledges nothing for this long. Reconnecting after
 # a partition is faster than waiting for TCP's exponential retransmission backoff.
 TCP_TIMEOUT_S = 4
+SILENCE_CHECK_INTERVAL_S = 0.5
+MAX_SILENT_CHECK_COUNT = 8  # Checks are counted, so that a pause of this process counts as one.
 VERSION_REPLY_LINGER_S = 0.1
 
 _TCP_OPTIONS: dict[str, int | bytes] = {
@@ -93,6 +95,7 @@ class Connection(asyncio.BufferedProtocol):
         self._handler = handler
         self._decoder = FrameDecoder(incoming_type)
         self._has_received_data = False
+        self._silent_check_count = 0
         self._is_close_requested = False
         self._last_request_id = 0
         self._pending_replies: dict[int, asyncio.Future[Envelope | None]] = {}
@@ -153,6 +156,20 @@ class Connection(asyncio.BufferedProtocol):
         """Return once `Handler.handle_close` has run."""
         await self._closed.wait()
 
+    async def close_on_silence(self) -> None:
+        """Like `wait_closed`, but close the connection if no data arrives for a few seconds.
+
+        After a bit flip in a record's length, TLS waits for up to 16 KiB before it finds the error.
+        """
+        while not self._closed.is_set():
+            try:
+                async with asyncio.timeout(SILENCE_CHECK_INTERVAL_S):
+                    await self._closed.wait()
+            except TimeoutError:
+                self._silent_check_count += 1
+                if self._silent_check_count > MAX_SILENT_CHECK_COUNT:
+                    self.close("it does not answer")
+
     # asyncio.BufferedProtocol
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -172,6 +189,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def buffer_updated(self, nbytes: int) -> None:
         self._has_received_data = True
+        self._silent_check_count = 0
         self._decoder.commit_bytes(nbytes)
         try:
             while self.is_open and (envelope := self._decoder.decode_frame()) is not None:

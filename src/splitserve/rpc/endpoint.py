@@ -84,11 +84,17 @@ class Endpoint:
         return None
 
     async def maintain_connection(
-        self, address: str, handler: Handler, on_failure: Callable[[str], None] | None = None
+        self,
+        address: str,
+        handler: Handler,
+        on_failure: Callable[[str], None] | None = None,
+        *,
+        has_heartbeats: bool = False,
     ) -> NoReturn:
         """Keep one connection to `address` open until cancelled.
 
         `on_failure` gets the reason for each failed attempt and each lost connection.
+        Pass `has_heartbeats` if the peer sends periodically, to replace a silent connection.
         """
         backoff_s, has_connected = MIN_BACKOFF_S, False
         while True:
@@ -102,7 +108,10 @@ class Endpoint:
             else:
                 has_connected = True
                 try:
-                    await connection.wait_closed()
+                    if has_heartbeats:
+                        await connection.close_on_silence()
+                    else:
+                        await connection.wait_closed()
                 finally:
                     connection.close()
                 reason = connection.close_reason

@@ -185,7 +185,9 @@ class SchedulerLink:
         self._attachment = attachment
         self._is_closed = False
         self._connector = server.tasks.create_task(
-            server.endpoint.maintain_connection(address, self, self._report_failure)
+            server.endpoint.maintain_connection(
+                address, self, self._report_failure, has_heartbeats=True
+            )
         )
 
     def close(self) -> None:
