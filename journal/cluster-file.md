@@ -23,6 +23,12 @@ with 9 GB of KV per worker had given 21.
 
 ## Validation with msgspec
 
-The reader first validated each value through Typer's option objects. One hand-written struct per role would
-have declared every flag twice, so the msgspec types are derived from the commands' signatures instead. The
-result stays a dictionary, because that is the form in which Typer takes defaults.
+| Option | Result |
+|---|---|
+| Validate each value through Typer's option objects | The first version. It depended on Typer's internals |
+| Derive msgspec types from the commands' signatures | Each flag was declared once, but values were dictionaries that mypy could not check, and reading the file imported all four role commands |
+| One explicit struct per role | Chosen. A test compares each field's name, type, range and default with its flag |
+
+Values are converted one key at a time, so that an error has the key as the user spelled it and the value. They
+become a dictionary only for Typer's `default_map`. A first pass with `resilient_parsing` obtains `--config` and
+`--name`. Eager callbacks were not used, because they run in the order of the command line.

@@ -1,11 +1,16 @@
+import importlib
+import inspect
 import re
 from pathlib import Path
+from types import NoneType
+from typing import Annotated, get_args, get_type_hints
 
+import msgspec
 import pytest
 import typer
 
-from splitserve.cli.cluster_file import ROLES
-from splitserve.cli.cluster_schema import load_schema
+from splitserve.cli.cluster_file import _REFUSED_KEYS, ROLES, _convert_value
+from splitserve.cli.cluster_schema import ClusterFile, Size
 from splitserve.cli.main import app
 from splitserve.errors import UserError
 
@@ -67,14 +72,34 @@ def test_file_supplies_options(parse_command, document, command_line, expected):
     assert {key: parameters[key] for key in expected} == expected
 
 
+def get_fields(role):
+    (section,) = get_args(get_type_hints(ClusterFile)[role])
+    return {field.encode_name: field for field in msgspec.structs.fields(section)}
+
+
+def remove_none(value_type):
+    return get_args(value_type)[0] if NoneType in get_args(value_type) else value_type
+
+
 @pytest.mark.parametrize("role", ROLES)
 def test_schema_has_every_flag_and_accepts_its_default(role):
-    schema, options = load_schema(role), typer.main.get_command(app).commands[role].params
-    flags = {max(option.opts, key=len).removeprefix("--") for option in options}
-    assert flags == schema.keys() | {"config", "name"}
-    for setting in schema.values():
-        if setting.default and isinstance(setting.default, str | int | float):
-            assert setting.convert_value(setting.default) == setting.default
+    fields, options = get_fields(role), typer.main.get_command(app).commands[role].params
+    names = {max(option.opts, key=len).removeprefix("--"): option.name for option in options}
+    assert names.keys() - _REFUSED_KEYS.keys() == fields.keys() | {"config"}
+    function = getattr(importlib.import_module(f"splitserve.cli.{role}"), f"run_{role}")
+    for key, field in fields.items():
+        parameter = inspect.signature(function).parameters[names[key]]
+        value_type, option = get_args(parameter.annotation)
+        expected_type = Annotated[
+            remove_none(value_type), msgspec.Meta(ge=option.min, le=option.max)
+        ]
+        if option.metavar == "SIZE":
+            expected_type = Size
+        actual, expected = msgspec.inspect.multi_type_info([remove_none(field.type), expected_type])
+        assert actual == expected, key
+        assert field.default in (None, parameter.default), key
+        if parameter.default and isinstance(parameter.default, str | int | float):
+            assert _convert_value(parameter.default, field.type) == parameter.default
 
 
 def test_paths_are_relative_to_the_file(parse_command, tmp_path):
@@ -98,6 +123,7 @@ def test_flag_overrides_variable_which_overrides_file(parse_command, monkeypatch
         ("[worker]", "[workers]", "unknown key workers; expected worker"),
         ("threads = 2", "threads = 0", "worker.threads = 0"),
         ("threads = 2", "threads = true", "worker.threads = True"),
+        ("threads = 2", 'threads = "null"', "worker.threads = 'null'"),
         ("threads = 2", "threads =", "line 6"),
         ('"8GB"', '"8 gigs"', "worker.nodes.b.memory = '8 gigs'"),
         ("a.invalid", "a.invalid:70000", "worker.nodes.a: address 'a.invalid:70000'"),

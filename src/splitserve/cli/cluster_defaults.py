@@ -1,19 +1,31 @@
 """`--config`: the cluster file as a command's default map, which flags and variables override."""
 
 import socket
-from functools import partial
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Annotated, Any
 
+import msgspec
 import psutil
 import typer
 from typer.core import TyperCommand, TyperOption
 
-from splitserve.cli.cluster_file import ROLES, ClusterFileReader, Node, Role, Values
+from splitserve.cli.cluster_file import ROLES, ClusterFileReader, SectionT
+from splitserve.cli.cluster_schema import (
+    ClusterFile,
+    GatewaySection,
+    LogSection,
+    NodeEntry,
+    RoleEntry,
+    Section,
+    WorkerSection,
+)
 from splitserve.errors import UserError
 
 _CLIENT_COMMANDS = ("status", "chat", "plan", "reference")
 _CLIENT_GROUPS = ("workers", "groups", "credentials")
+
+FlagDefaults = dict[str, Any]  # By flag name, without the leading dashes.
 
 
 def enable_cluster_file(app: typer.Typer) -> None:
@@ -34,13 +46,12 @@ def _declare_options(
         Path | None,
         typer.Option(
             envvar="SPLITSERVE_CONFIG",
-            expose_value=False,
             help="The cluster file. Flags and environment variables override it.",
         ),
     ] = None,
     name: Annotated[
         str | None,
-        typer.Option(expose_value=False, help="This node in --config. Default: by host or IP."),
+        typer.Option(help="This node in --config. Default: by host or IP."),
     ] = None,
 ) -> None:
     """Typer creates options only from a signature."""
@@ -50,8 +61,10 @@ class ConfigurableCommand(TyperCommand):
     def __init__(self, *arguments: Any, **keywords: Any) -> None:
         super().__init__(*arguments, **keywords)
         declared = _get_options(typer.main.get_command(_declarations))
+        self._added_names = ["config"]  # The command's function has no such parameters.
         if self.name in ROLES:
             if "name" not in _get_options(self):
+                self._added_names.append("name")
                 self.params.insert(0, declared["name"])
             # `auto_envvar_prefix` would use the names of Python parameters instead of flags.
             for key, option in _get_options(self).items():
@@ -61,21 +74,26 @@ class ConfigurableCommand(TyperCommand):
         self.params.insert(0, declared["config"])
 
     def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
-        options = _get_options(self)
-        flags, _, _ = self.make_parser(ctx).parse_args(list(args))
+        # The defaults depend on two options, which a first pass that ignores errors obtains.
+        first_pass = typer.Context(self, resilient_parsing=True)
+        super().parse_args(first_pass, list(args))
+        if (path := first_pass.params.get("config")) and "--help" not in args:
+            cluster = ClusterFileReader(Path(path).expanduser()).read_cluster()
+            ctx.default_map = self._build_default_map(cluster, first_pass.params.get("name"))
+        remaining_arguments = super().parse_args(ctx, args)
+        for name in self._added_names:
+            del ctx.params[name]
+        return remaining_arguments
 
-        def get_text(key: str) -> str | None:
-            return flags.get(key) or options[key].resolve_envvar_value(ctx)
-
-        if (path := get_text("config")) and not flags.get("help"):
-            roles = ClusterFileReader(Path(path).expanduser()).read_roles()
-            if self.name in ROLES:
-                node = _select_node(self.name, roles[self.name].nodes, get_text("name"))
-                values = _list_peers(roles) | node.values
-            else:
-                values = _derive_client_values(roles)
-            ctx.default_map = {option.name: values.get(key) for key, option in options.items()}
-        return super().parse_args(ctx, args)
+    def _build_default_map(
+        self, cluster: ClusterFile, node_name: str | None
+    ) -> dict[str | None, Any]:
+        if self.name in ROLES:
+            node = _select_node(self.name, cluster.roles[self.name].nodes, node_name)
+            defaults = _list_peers(cluster) | _convert_to_flags(node.settings) | {"name": node.name}
+        else:
+            defaults = _derive_client_defaults(cluster)
+        return {option.name: defaults.get(key) for key, option in _get_options(self).items()}
 
 
 def _get_options(command: Any) -> dict[str, TyperOption]:
@@ -86,7 +104,9 @@ def _get_options(command: Any) -> dict[str, TyperOption]:
     }
 
 
-def _select_node(role: str, nodes: list[Node], name: str | None) -> Node:
+def _select_node(
+    role: str, nodes: Sequence[NodeEntry[Section]], name: str | None
+) -> NodeEntry[Section]:
     if name:
         matches = [node for node in nodes if node.name == name]
         problem = f"--name {name!r} is not in [{role}.nodes]"
@@ -109,39 +129,51 @@ def _select_node(role: str, nodes: list[Node], name: str | None) -> Node:
     return matches[0]
 
 
-def _join_nodes(roles: dict[str, Role], role: str, template: str) -> str:
-    if not roles[role].nodes:
-        raise UserError(f"the cluster file has no entry in [{role}.nodes]")
-    return ",".join(
-        template.format(node=node, scheme="https" if "ssl-cert-file" in node.values else "http")
-        for node in roles[role].nodes
-    )
+def _convert_to_flags(settings: Section) -> FlagDefaults:
+    values = msgspec.to_builtins(settings, enc_hook=str)
+    return {key: value for key, value in values.items() if value is not None}
 
 
-def _list_peers(roles: dict[str, Role]) -> Values:
+def _join_nodes(
+    role: RoleEntry[SectionT], format_node: Callable[[NodeEntry[SectionT]], str]
+) -> str:
+    if not role.nodes:
+        raise UserError(f"the cluster file has no entry in [{role.name}.nodes]")
+    return ",".join(map(format_node, role.nodes))
+
+
+def _format_log_member(node: NodeEntry[LogSection]) -> str:
+    return f"{node.name}={node.address}:{node.settings.peer_port}"
+
+
+def _format_gateway_url(node: NodeEntry[GatewaySection]) -> str:
+    scheme = "https" if node.settings.ssl_cert_file else "http"
+    return f"{scheme}://{node.address}"
+
+
+def _list_peers(cluster: ClusterFile) -> FlagDefaults:
     """Typer calls a callable default only if no flag or variable gives the value."""
-    join = partial(_join_nodes, roles)
     return {
-        "rpc": partial(join, "worker", "{node.name}={node.address}"),
-        "etcd": partial(join, "log", "{node.address}"),
-        "members": partial(join, "log", "{node.name}={node.address}:{node.values[peer-port]}"),
-        "coordinator": partial(join, "coordinator", "{node.address}"),
+        "rpc": lambda: _join_nodes(cluster.worker, lambda node: f"{node.name}={node.address}"),
+        "etcd": lambda: _join_nodes(cluster.log, lambda node: node.address),
+        "members": lambda: _join_nodes(cluster.log, _format_log_member),
+        "coordinator": lambda: _join_nodes(cluster.coordinator, lambda node: node.address),
     }
 
 
-def _derive_client_values(roles: dict[str, Role]) -> Values:
-    workers = roles["worker"].nodes
-    coordinator = roles["coordinator"].values
-    return coordinator | {
-        "url": partial(_join_nodes, roles, "gateway", "{scheme}://{node.address}"),
-        "host": partial(_resolve_hosts, roles["log"].nodes),
+def _derive_client_defaults(cluster: ClusterFile) -> FlagDefaults:
+    workers = cluster.worker.nodes
+    coordinator = cluster.coordinator.settings
+    return _convert_to_flags(coordinator) | {
+        "url": lambda: _join_nodes(cluster.gateway, _format_gateway_url),
+        "host": lambda: _resolve_hosts(cluster.log.nodes),
         "workers": len(workers) or None,
-        "group-size": coordinator.get("workers") or 0,
-        "memory": partial(_join_memory_limits, workers),
+        "group-size": coordinator.workers or 0,
+        "memory": lambda: _join_memory_limits(workers),
     }
 
 
-def _resolve_hosts(nodes: list[Node]) -> list[str]:
+def _resolve_hosts(nodes: Sequence[NodeEntry[LogSection]]) -> list[str]:
     """etcd verifies both the name that it dials and the IP address that a peer connects from."""
     hosts = [node.host for node in nodes]
     for node in nodes:
@@ -155,9 +187,10 @@ def _resolve_hosts(nodes: list[Node]) -> list[str]:
     return hosts
 
 
-def _join_memory_limits(workers: list[Node]) -> str:
+def _join_memory_limits(workers: Sequence[NodeEntry[WorkerSection]]) -> str:
+    limits = []
     for worker in workers:
-        if "memory" not in worker.values:
+        if worker.settings.memory is None:
             raise UserError(f"the cluster file has no memory for {worker.name}; pass --memory")
-    limits = [worker.values["memory"] for worker in workers]
+        limits.append(worker.settings.memory)
     return ",".join(limits[:1] if len(set(limits)) == 1 else limits)

@@ -1,50 +1,126 @@
-"""The msgspec type of each key in the cluster file.
+"""The types of the cluster file.
 
-The types come from the signatures of the role commands, so that each flag is declared once.
+A field of a `Section` has the name, type and range of a flag of its role's command, which
+tests/cli/test_cluster_file.py verifies. None leaves the flag's default in effect.
 """
 
-import importlib
-import inspect
-from types import NoneType, UnionType
-from typing import Annotated, Any, get_args
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated, Generic, TypeVar
 
 import msgspec
+from msgspec import Meta
+
+from splitserve.placement.replication import Replication
+from splitserve.placement.topology import BackupLayout
+from splitserve.rpc.address import format_address
+from splitserve.tensor.cache_types import CacheType
+from splitserve.tokenlog.store_kind import StoreKind
+
+Count = Annotated[int, Meta(ge=1)]
+Port = Annotated[int, Meta(ge=0, le=65535)]
+Size = Annotated[str, Meta(description="A byte count with a unit, such as 16 GiB")]
 
 
-class Setting(msgspec.Struct, frozen=True):
-    value_type: Any
-    bounds: msgspec.Meta
-    default: object
-    is_size: bool
-
-    def convert_value(self, value: object) -> Any:
-        """Raises `msgspec.ValidationError`. As in a flag, text may spell a number or a list."""
-        if self.value_type is bool:
-            return msgspec.convert(value, bool)
-        items = msgspec.convert(
-            value if isinstance(value, list) else [value], list[str | int | float]
-        )
-        if not (text := ",".join(map(str, items)).strip()):
-            raise msgspec.ValidationError("the value is empty")
-        return msgspec.convert(
-            [text] if self.value_type == list[str] else text,
-            Annotated[self.value_type, self.bounds],
-            strict=False,
-            dec_hook=lambda custom_type, value: custom_type(value),
-        )
+class Section(msgspec.Struct, frozen=True, rename="kebab"):
+    host: str | None = None
+    port: Port = 0
+    credentials: Path | None = None
 
 
-def load_schema(role: str) -> dict[str, Setting]:
-    """Return the settings of `role` by flag name, without the leading dashes."""
-    command = getattr(importlib.import_module(f"splitserve.cli.{role}"), f"run_{role}")
-    schema = {}
-    for name, parameter in inspect.signature(command).parameters.items():
-        value_type, option = get_args(parameter.annotation)
-        if isinstance(value_type, UnionType):  # TOML has no null.
-            (value_type,) = set(get_args(value_type)) - {NoneType}
-        # Inside `Annotated`, the first argument of `typer.Option` is the flag's name.
-        flag = option.default if isinstance(option.default, str) else name.replace("_", "-")
-        bounds = msgspec.Meta(ge=option.min, le=option.max)
-        setting = Setting(value_type, bounds, parameter.default, option.metavar == "SIZE")
-        schema[flag.removeprefix("--")] = setting
-    return schema
+class WorkerSection(Section, frozen=True):
+    port: Port = 50052
+    dir: Path | None = None
+    memory: Size | None = None
+    threads: Count | None = None
+    cache_size: Size | None = None
+    kv_checkpoints: bool | None = None
+    kv_disk_size: Size | None = None
+    failure_domain: str | None = None
+    step_time: str | None = None
+    disk_rates_file: Path | None = None
+
+
+class LogSection(Section, frozen=True):
+    port: Port = 2379
+    peer_port: Annotated[int, Meta(ge=1, le=65535)] = 2380
+    dir: Path | None = None
+    members: str | None = None
+    store: StoreKind | None = None
+    quota: Size | None = None
+    election_timeout: Annotated[int, Meta(ge=100, le=50_000)] | None = None
+    defragment_interval: Count | None = None
+
+
+class CoordinatorSection(Section, frozen=True):
+    port: Port = 7400
+    model: str | None = None
+    rpc: str | None = None
+    etcd: str | None = None
+    shards: Count | None = None
+    replicas: Annotated[int, Meta(ge=0)] | None = None
+    groups: Count | None = None
+    workers: Count | None = None
+    sessions: Count | None = None
+    backup_layout: BackupLayout | None = None
+    tensor_split: str | None = None
+    ctx_size: Annotated[int, Meta(ge=2)] | None = None
+    cluster_name: str | None = None
+    retention: Annotated[float, Meta(ge=1)] | None = None
+    eviction_timeout: Annotated[float, Meta(ge=1)] | None = None
+    worker_timeout: Annotated[float, Meta(ge=0.1)] | None = None
+    pipeline_depth: Count | None = None
+    max_running: Count | None = None
+    max_queued: Count | None = None
+    replication: Replication | None = None
+    fixed_deadline: Annotated[float, Meta(ge=0)] | None = None
+    kv_headroom: Count | None = None
+    min_decode_share: Annotated[float, Meta(ge=0, le=0.9)] | None = None
+    cache_type_k: CacheType | None = None
+    cache_type_v: CacheType | None = None
+
+
+class GatewaySection(Section, frozen=True):
+    port: Port = 8080
+    model: str | None = None
+    coordinator: str | None = None
+    api_key_file: Path | None = None
+    ssl_cert_file: Path | None = None
+    ssl_key_file: Path | None = None
+    audit_log: Path | None = None
+    cors_origin: list[str] | None = None
+    drain_timeout: Annotated[float, Meta(ge=0)] | None = None
+    max_body_size: Size | None = None
+    alias: str | None = None
+    chat_template_file: Path | None = None
+
+
+SectionT_co = TypeVar("SectionT_co", bound=Section, covariant=True)
+
+
+class NodeEntry(msgspec.Struct, Generic[SectionT_co], frozen=True):
+    name: str
+    host: str  # `host` and `port` are what other nodes connect to.
+    port: int
+    settings: SectionT_co  # Includes those of the role.
+
+    @property
+    def address(self) -> str:
+        return format_address(self.host, self.port)
+
+
+class RoleEntry(msgspec.Struct, Generic[SectionT_co], frozen=True):
+    name: str
+    settings: SectionT_co
+    nodes: Sequence[NodeEntry[SectionT_co]]
+
+
+class ClusterFile(msgspec.Struct, frozen=True):
+    worker: RoleEntry[WorkerSection]
+    log: RoleEntry[LogSection]
+    coordinator: RoleEntry[CoordinatorSection]
+    gateway: RoleEntry[GatewaySection]
+
+    @property
+    def roles(self) -> dict[str, RoleEntry[Section]]:
+        return msgspec.structs.asdict(self)
