@@ -90,7 +90,7 @@ class Workload:
         return SessionOpened(tag, request, 0)
 
 
-class Term:
+class MeasuredTerm:
     def __init__(self, store: LogStore, election: Election, retention_s: float) -> None:
         self.entry_count = 0
         self.deferred_count = 0
@@ -176,10 +176,10 @@ async def measure_idle_cost(cluster: LogCluster, duration_s: float) -> None:
     )
 
 
-async def measure_takeover(store: LogStore, workload: Workload, retention_s: float) -> Term:
+async def measure_takeover(store: LogStore, workload: Workload, retention_s: float) -> MeasuredTerm:
     """The previous leader has resigned, so the election includes no timeout."""
     times = [time.monotonic()]
-    term = Term(store, await win_election(store, "node"), retention_s)
+    term = MeasuredTerm(store, await win_election(store, "node"), retention_s)
     times.append(time.monotonic())
     expected = {session.request.session_id: session for session in workload.sessions}
     assert await term.log.load_sessions(list(expected)) == expected
@@ -205,7 +205,9 @@ async def slow_node_down(cluster: LogCluster, name: str) -> None:
         cluster.signal_node(name, signal.SIGCONT)
 
 
-async def measure_leader_faults(cluster: LogCluster, term: Term, workload: Workload) -> None:
+async def measure_leader_faults(
+    cluster: LogCluster, term: MeasuredTerm, workload: Workload
+) -> None:
     async def measure_fault(label: str) -> None:
         await term.measure_full_load(f"node {label}", workload, FAULT_DURATION_S)
 
@@ -246,7 +248,7 @@ async def run_benchmark(
 ) -> None:
     await cluster.wait_until_healthy()
     async with cluster.create_store() as store:
-        term = Term(store, await win_election(store, "node"), retention_s)
+        term = MeasuredTerm(store, await win_election(store, "node"), retention_s)
         await measure_idle_cost(cluster, idle_s)
         start_time = time.monotonic()
         for quarter in range(5):

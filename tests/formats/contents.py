@@ -4,7 +4,7 @@ from pathlib import Path
 
 from splitserve.bench import history
 from splitserve.cluster.settings import ClusterSettings
-from splitserve.cluster.topology import Node, Port, Topology
+from splitserve.cluster.topology import LocalTopology, Node, Port
 from splitserve.protocol.worker import Data, Hello
 from splitserve.rpc.frame import Envelope, FrameKind
 from splitserve.tensor.device import KvLayout
@@ -26,7 +26,7 @@ ENVELOPES = [
     Envelope(2**32 - 1, 42, 3, "refused", FrameKind.ERROR),
 ]
 
-TOPOLOGY = Topology(
+TOPOLOGY = LocalTopology(
     ClusterSettings(
         profile="demo",
         model="synthetic:demo",

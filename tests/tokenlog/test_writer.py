@@ -26,7 +26,7 @@ class Log:
         catalog = Catalog(3600)
         catalog.mark_complete()
         self.writer = LogWriter(KEYS, LeaderRecord("id", "node", 0, 1, 0), catalog)
-        self.writer.is_recovered = True
+        self.writer.finish_recovery()
         self.commits = CommitQueue(Clock(0.0))
         self.entry_count = 0
         self.stored_keys = set()

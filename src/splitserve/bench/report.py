@@ -53,7 +53,7 @@ class FaultSummary:
 
 
 @dataclass(frozen=True)
-class Report:
+class BenchReport:
     workload: str
     seed: int
     session_count: int
@@ -108,7 +108,7 @@ class TokenGaps:
 
 def build_report(
     history: History, violations: Iterable[Violation], *, has_token_check: bool = True
-) -> Report:
+) -> BenchReport:
     turns, end = history.turns, history.end
     period = (end.load_start_s, end.load_end_s) if end else (0.0, math.inf)
     gaps = TokenGaps(turns)
@@ -118,7 +118,7 @@ def build_report(
         is_fault_free &= ~gaps.find_overlaps(fault_period)
     fault_free_s = float(gaps.lengths[is_fault_free].sum())
     key_count = max((turn.key_index + 1 for turn in turns), default=1)
-    return Report(
+    return BenchReport(
         workload=history.start.workload,
         seed=history.start.seed,
         session_count=history.start.session_count,

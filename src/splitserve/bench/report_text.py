@@ -8,13 +8,13 @@ from rich.console import Console
 from rich.table import Table
 
 from splitserve.bench.checker import Violation
-from splitserve.bench.report import Distribution, Report, TrafficSummary
+from splitserve.bench.report import BenchReport, Distribution, TrafficSummary
 
 MAX_PRINTED_VIOLATIONS = 20
 LINE_WIDTH = 120
 
 
-def print_report(report: Report) -> None:
+def print_report(report: BenchReport) -> None:
     traffic_by_label = {"": report.traffic}
     traffic_by_label |= {
         f"key {i + 1}: ": traffic for i, traffic in enumerate(report.traffic_by_key)
@@ -43,7 +43,7 @@ def print_violations(violations: Sequence[Violation]) -> None:
     print(f"FAIL: violations: {_format_counts(counts)}" if counts else "PASS: no violation")
 
 
-def _print_distributions(report: Report, traffic_by_label: dict[str, TrafficSummary]) -> None:
+def _print_distributions(report: BenchReport, traffic_by_label: dict[str, TrafficSummary]) -> None:
     distributions = {"token gap, s": report.token_gap_s}
     for label, traffic in traffic_by_label.items():
         distributions[f"{label}tokens/s per session"] = traffic.session_tokens_per_s
@@ -56,7 +56,7 @@ def _print_distributions(report: Report, traffic_by_label: dict[str, TrafficSumm
     )
 
 
-def _print_faults(report: Report) -> None:
+def _print_faults(report: BenchReport) -> None:
     headers = ["fault", "tokens/s\nper session", "worst\nstall, s", "median\nstall, s"]
     headers += ["worst\nrestoration, s", "median\nrestoration, s", "count", "nodes", "evictions"]
     rows = {"none": [report.session_tokens_per_s_without_fault, report.stall_without_fault_s]}
@@ -72,7 +72,7 @@ def _print_faults(report: Report) -> None:
     _print_table(headers, rows if report.faults else {})
 
 
-def _print_usage(report: Report) -> None:
+def _print_usage(report: BenchReport) -> None:
     _print_table(
         ("node", "peak MiB", "final MiB", "trend, MiB/min"),
         {

@@ -9,7 +9,7 @@ import os
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
-from splitserve.cluster.topology import Topology
+from splitserve.cluster.topology import LocalTopology
 
 _WORKERS_PER_RELAY = 4
 _MIN_SHARED_CORES = 4
@@ -22,7 +22,7 @@ class CorePlan:
     workers: dict[str, list[int]] = field(default_factory=dict)
 
 
-def plan_cores(topology: Topology, cores: list[int]) -> CorePlan:
+def plan_cores(topology: LocalTopology, cores: list[int]) -> CorePlan:
     """Divide `cores` only for capped links, so that other clusters can share a machine."""
     is_capped = bool(topology.settings.link_bits_per_second)
     workers, thread_count = topology.get_nodes("worker"), topology.settings.threads

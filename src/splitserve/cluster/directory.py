@@ -13,7 +13,7 @@ import msgspec
 from splitserve.cluster.paths import ClusterPaths
 from splitserve.cluster.ports import PortReservations
 from splitserve.cluster.settings import ClusterOptions, adjust_settings, resolve_settings
-from splitserve.cluster.topology import FORMAT_VERSION, Topology, create_topology
+from splitserve.cluster.topology import FORMAT_VERSION, LocalTopology, create_topology
 from splitserve.errors import UserError, check_format_version
 from splitserve.rpc.tls import create_credentials
 
@@ -42,7 +42,7 @@ def lock_directory(paths: ClusterPaths) -> Iterator[int]:
 
 def prepare_directory(
     paths: ClusterPaths, options: ClusterOptions, reservations: PortReservations
-) -> Topology:
+) -> LocalTopology:
     """Return the stored topology or a new one, with its ports reserved."""
     topology = load_topology(paths)
     paths.manifest_file.unlink(missing_ok=True)
@@ -83,13 +83,13 @@ def _sync_path(path: Path) -> None:
         os.close(descriptor)
 
 
-def load_topology(paths: ClusterPaths) -> Topology | None:
+def load_topology(paths: ClusterPaths) -> LocalTopology | None:
     """Return None if the directory has no cluster."""
     if paths.topology_file.exists():
         try:
             fields = msgspec.json.decode(paths.topology_file.read_bytes(), type=dict[str, object])
             check_format_version(paths.topology_file, fields.get("format_version"), FORMAT_VERSION)
-            return msgspec.convert(fields, Topology)
+            return msgspec.convert(fields, LocalTopology)
         except msgspec.DecodeError as error:
             raise UserError(f"cannot read {paths.topology_file}: {error}") from error
     for path in (paths.nodes, paths.logs, paths.credentials, paths.manifest_file):

@@ -5,7 +5,7 @@ import shutil
 from splitserve.cluster.directory import write_json
 from splitserve.cluster.paths import ClusterPaths
 from splitserve.cluster.profiles import NVME_RATES, PROFILES
-from splitserve.cluster.topology import Topology
+from splitserve.cluster.topology import LocalTopology
 
 SLOW_DISK_DIVISOR = 10
 
@@ -13,7 +13,7 @@ SLOW_DISK_DIVISOR = 10
 class Disks:
     """No disk has a limit until `set_rates` is called for its worker."""
 
-    def __init__(self, paths: ClusterPaths, topology: Topology) -> None:
+    def __init__(self, paths: ClusterPaths, topology: LocalTopology) -> None:
         self.worker_names = [node.name for node in topology.get_nodes("worker")]
         self._paths = paths
         profile_name = topology.settings.profile

@@ -25,7 +25,7 @@ from splitserve.cluster.paths import ClusterPaths
 from splitserve.cluster.ports import PortReservations
 from splitserve.cluster.processes import ProcessTable, wait_for_exit
 from splitserve.cluster.settings import ClusterOptions
-from splitserve.cluster.topology import Role, Topology, build_command, build_environment
+from splitserve.cluster.topology import LocalTopology, Role, build_command, build_environment
 from splitserve.errors import UserError
 
 logger = logging.getLogger(__name__)
@@ -45,7 +45,7 @@ class Launcher:
     def __init__(
         self,
         paths: ClusterPaths,
-        topology: Topology,
+        topology: LocalTopology,
         cores: CorePlan,
         processes: ProcessTable,
         network: Network,
@@ -203,7 +203,9 @@ def open_launcher(directory: Path, options: ClusterOptions) -> Iterator[Launcher
             yield Launcher(paths, topology, cores, processes, network)
 
 
-def _start_network(topology: Topology, cores: CorePlan, reservations: PortReservations) -> Network:
+def _start_network(
+    topology: LocalTopology, cores: CorePlan, reservations: PortReservations
+) -> Network:
     routes = [
         Route(reservations.sockets[port.advertised], index, port.listen)
         for index, node in enumerate(topology.nodes)

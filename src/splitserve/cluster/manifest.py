@@ -10,13 +10,13 @@ from splitserve.cluster.paths import ClusterPaths
 from splitserve.errors import UserError, check_format_version
 
 if TYPE_CHECKING:
-    from splitserve.cluster.topology import Topology
+    from splitserve.cluster.topology import LocalTopology
 
 FORMAT_VERSION = 1
 
 
 def build_manifest(
-    paths: ClusterPaths, topology: "Topology", pids: dict[str, int]
+    paths: ClusterPaths, topology: "LocalTopology", pids: dict[str, int]
 ) -> dict[str, Any]:
     api_keys = topology.settings.api_key or []
     return {

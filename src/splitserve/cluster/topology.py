@@ -33,7 +33,7 @@ class Node(msgspec.Struct, frozen=True):
         return f"{HOST}:{self.ports[0].advertised}"
 
 
-class Topology(msgspec.Struct):
+class LocalTopology(msgspec.Struct):
     settings: ClusterSettings
     nodes: list[Node]
     has_served: bool = False  # Until then the log is empty, and a new start may discard it.
@@ -46,7 +46,7 @@ class Topology(msgspec.Struct):
         return [f"http://{node.address}" for node in self.get_nodes("gateway")]
 
 
-def create_topology(settings: ClusterSettings, reservations: PortReservations) -> Topology:
+def create_topology(settings: ClusterSettings, reservations: PortReservations) -> LocalTopology:
     def create_gateway(index: int) -> Node:
         name = f"gateway-{index}"
         if settings.port:
@@ -68,10 +68,10 @@ def create_topology(settings: ClusterSettings, reservations: PortReservations) -
     workers = [create_node("worker", index) for index in range(settings.worker_count)]
     coordinators = [create_node("coordinator", index) for index in range(_COORDINATOR_COUNT)]
     log_nodes = [create_node("log", index, port_count=2) for index in range(_LOG_COUNT)]
-    return Topology(settings, workers + coordinators + gateways + log_nodes)
+    return LocalTopology(settings, workers + coordinators + gateways + log_nodes)
 
 
-def build_command(topology: Topology, paths: ClusterPaths, node: Node) -> list[str]:
+def build_command(topology: LocalTopology, paths: ClusterPaths, node: Node) -> list[str]:
     flags = {"host": HOST, "port": node.ports[0].listen, "credentials": paths.credentials}
     flags |= _build_role_flags(topology, paths, node)
     command = [sys.executable, "-m", "splitserve", node.role]
@@ -96,7 +96,9 @@ def build_environment(settings: ClusterSettings) -> dict[str, str]:
     }
 
 
-def _build_role_flags(topology: Topology, paths: ClusterPaths, node: Node) -> dict[str, object]:
+def _build_role_flags(
+    topology: LocalTopology, paths: ClusterPaths, node: Node
+) -> dict[str, object]:
     settings, get_nodes = topology.settings, topology.get_nodes
     match node.role:
         case "worker":

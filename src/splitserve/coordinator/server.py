@@ -15,7 +15,7 @@ from splitserve.coordinator.interface import Event
 from splitserve.coordinator.schedulers.client import GroupFailedError
 from splitserve.coordinator.schedulers.process_pool import ShadowPool
 from splitserve.coordinator.standby import Standby
-from splitserve.coordinator.term import HandoverError, Term
+from splitserve.coordinator.term import HandoverError, LeaderTerm
 from splitserve.errors import UserError, get_first_error
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.model.loader import Model
@@ -59,7 +59,7 @@ class CoordinatorServer:
         )
         self._pool = ShadowPool(config.group_command)
         self._standby: Standby | None = None
-        self._term: Term | None = None
+        self._term: LeaderTerm | None = None
         self._min_epoch = 1  # Of its next term. It exceeds the log's only after a rollback.
         self._log_health = LogHealth()
         self._is_stopping = asyncio.Event()
@@ -124,7 +124,9 @@ class CoordinatorServer:
         self._endpoint.epoch = leadership.epoch
         self._store.sent_bytes = 0
         self._leader_transfer.record_term_start()
-        self._term = Term(self._config, self._store, log_store, election, self._gateways, standby)
+        self._term = LeaderTerm(
+            self._config, self._store, log_store, election, self._gateways, standby
+        )
         try:
             await self._term.run()
         except* LeadershipLostError:

@@ -37,7 +37,7 @@ class HandoverError(Exception):
     """An operator has asked the coordinator to pass its leadership to a standby."""
 
 
-class Term:
+class LeaderTerm:
     """Executes the core's effects, and implements the log's `LogListener`."""
 
     _context: ClientContext

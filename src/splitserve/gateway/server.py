@@ -160,7 +160,7 @@ class Gateway:
     def start_drain(self, timeout_s: float) -> None:
         """Refuse new answers, and make `run` return when the open ones end or after `timeout_s`."""
         logger.info("stopping; open requests have %g s to finish", timeout_s)
-        self._sessions.is_draining = True
+        self._sessions.start_draining()
         self._drain_deadline = time.monotonic() + timeout_s
         self._drain_requested.set()
         self._monitor.report_stopping()

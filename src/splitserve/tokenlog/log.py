@@ -229,7 +229,7 @@ class TokenLog:
     async def _recover_state(self) -> None:
         """Replay the batch records, which loads and commits wait for. Then complete the catalog."""
         await self._replay_batch_records()
-        self._writer.is_recovered = True
+        self._writer.finish_recovery()
         self._is_recovered.set()
         self._has_work.set()
 

@@ -56,11 +56,6 @@ class Item(msgspec.Struct, array_like=True, frozen=True, gc=False):
     revision: int  # Of the transaction that last wrote `key`.
 
 
-class Transaction(msgspec.Struct, frozen=True):
-    revision: int
-    operations: Sequence[Operation]
-
-
 MemberState = Literal["healthy", "unreachable", "recovering", "lagging", "damaged", "disk_error"]
 
 

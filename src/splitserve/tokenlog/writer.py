@@ -121,7 +121,7 @@ class Batch:
 
 class LogWriter:
     def __init__(self, keys: KeySpace, leader: LeaderRecord, catalog: Catalog) -> None:
-        self.is_recovered = False  # Until the caller sets this, batches have no entries.
+        self._is_recovered = False
         self.queue: deque[LogEntry] = deque()
         self._deferred_entries: dict[int, deque[LogEntry]] = {}  # The second queue, by tag.
         self._log_time = leader.log_time
@@ -138,6 +138,10 @@ class LogWriter:
         self._checkpoint_offset = 0  # The tokens already written of the last tag in that list.
         self._checkpoint_sequence: int | None = None  # Earlier batch records are being replaced.
         self._has_batch_records = False
+
+    def finish_recovery(self) -> None:
+        """Allow entries in batches, which have none until this call."""
+        self._is_recovered = True
 
     def enqueue_entries(self, entries: Sequence[LogEntry]) -> None:
         epoch = self._queued_epoch
@@ -162,7 +166,7 @@ class LogWriter:
             stored, sequence=stored.sequence + 1, log_time=self._log_time, retention_s=retention_s
         )
         batch = Batch(leader, is_cleanup_idle=not self._had_cleanup)
-        if self.is_recovered:
+        if self._is_recovered:
             self._fill_batch(batch, self._log_time, is_loaded)
         max_unstored_s = min(MAX_UNSTORED_RETENTION_FRACTION * retention_s, MAX_UNSTORED_LOG_TIME_S)
         is_outdated = self._log_time - stored.log_time >= max_unstored_s

@@ -121,7 +121,7 @@ class Simulation:
     def _send_message(self, sender, receiver, message):
         if isinstance(message, messages.Accept):
             self._oracle.entries[message.proposal.entry.position] = message.proposal.entry
-        if isinstance(message, messages.Report):
+        if isinstance(message, messages.CompareResult):
             self._reports[sender, receiver] = message
         if sender not in self._names and not self._survives_sending(sender, message):
             return

@@ -152,7 +152,7 @@ async def test_each_role_may_send_only_its_own_messages(tmp_path):
             ("coordinator", messages.Compare("log-1", 1)),
         ]:
             endpoint = Endpoint(
-                messages.NodeStatus, Credentials(tmp_path / role), server_role="log"
+                messages.LogNodeStatus, Credentials(tmp_path / role), server_role="log"
             )
             connection = await endpoint.connect(address, RepliesOnly())
             connection.send_messages([messages.OpenLog("test"), message])
@@ -174,7 +174,7 @@ async def test_each_role_may_send_only_its_own_messages(tmp_path):
     ],
 )
 async def test_invalid_first_message_closes_the_connection(cluster, store, message):
-    endpoint = Endpoint(messages.NodeStatus, None)
+    endpoint = Endpoint(messages.LogNodeStatus, None)
     connection = await endpoint.connect(cluster.members["log-0"], RepliesOnly())
     connection.send_message(message)
     await connection.wait_closed()

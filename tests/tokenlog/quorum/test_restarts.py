@@ -10,7 +10,7 @@ from splitserve.tokenlog.quorum import history
 from splitserve.tokenlog.quorum.config import StartMode
 from splitserve.tokenlog.quorum.directory import has_data, import_log
 from splitserve.tokenlog.store import LeadershipLostError, Put
-from tests.helpers import flip_bit
+from tests.helpers import flip_bit, wait_until
 from tests.tokenlog.quorum.harness import (
     QuorumCluster,
     read_all,
@@ -134,7 +134,7 @@ async def test_force_new_cluster_replaces_newer_data_of_running_nodes(cluster, s
     await cluster.stop_nodes("log-0")
     await writer.commit_transaction([Put(b"later", b"")])
     cluster.start_nodes("log-0", mode=StartMode.FORCE_NEW_CLUSTER)
-    await writer.wait_until_deposed()
+    await wait_until(lambda: writer._has_ended)
     await cluster.wait_for_revision(2**40)
     await cluster.stop_nodes("log-0")
     assert await read_as_new_leader(store) == CONTENT

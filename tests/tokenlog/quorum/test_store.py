@@ -90,8 +90,6 @@ async def test_evicted_revision_raises_store_error(store, monkeypatch):
         await writer.commit_transaction([Put(b"key", b"%d" % index)])
     with pytest.raises(StoreError, match="no longer has"):
         await read_all(store, 1)
-    with pytest.raises(StoreError, match="no longer has"):
-        await anext(store.follow_transactions(0))
 
 
 async def test_new_term_fences_a_live_leader(cluster, store):
@@ -99,7 +97,7 @@ async def test_new_term_fences_a_live_leader(cluster, store):
     await (await cluster.connect_client()).start_term("b")
     with pytest.raises(LeadershipLostError):
         await writer.commit_transaction([Put(b"a", b"1")])
-    await writer.wait_until_deposed()
+    await wait_until(lambda: writer._has_ended)
 
 
 async def test_invalid_transaction_leaves_the_term_usable(store):
@@ -147,16 +145,18 @@ async def test_silent_leader_is_reported_and_heartbeats_write_nothing(cluster, s
     await asyncio.wait_for(vacancy, 10)
 
 
-async def test_follower_gets_every_transaction_across_terms_and_a_node_failure(cluster, store):
-    stream = (await cluster.connect_client()).follow_transactions(0)
+async def test_second_client_reads_every_transaction_across_terms_and_a_node_failure(
+    cluster, store
+):
+    reader = await cluster.connect_client()
     for index in range(6):
         if index == 3:
             await cluster.stop_nodes("log-0")
         writer = await store.start_term("a")
         operations = (Put(b"key", b"%d" % index),)
         revision = await writer.commit_transaction(operations)
-        transaction = await anext(stream)
-        assert (transaction.revision, transaction.operations) == (revision, operations)
+        items = await reader.read_ranges([ALL_KEYS], revision)
+        assert items == [[Item(b"key", b"%d" % index, revision)]]
 
 
 async def test_clusters_have_independent_logs_even_with_a_node_down(cluster, store):

@@ -107,6 +107,9 @@ class SessionClient:
         self._feeds: dict[SessionKey, SessionFeed] = {}
         self._deletions: set[asyncio.Task[None]] = set()
 
+    def start_draining(self) -> None:
+        self.is_draining = True
+
     @property
     def has_background_work(self) -> bool:
         return bool(self._background_ids or self._deletions)

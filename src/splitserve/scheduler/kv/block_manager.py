@@ -40,7 +40,7 @@ class BlockManager:
         self.index = PrefixIndex(inventory)
         self.generations = generations
         self.unindexed_tags: set[int] = set()  # They have gained a block since `index_blocks`.
-        self.headroom_tokens = Settings.kv_headroom_tokens
+        self._headroom_tokens = Settings.kv_headroom_tokens
         self._inventory = inventory
         self._block_size = inventory.block_size
         self._model_fingerprint = model_fingerprint
@@ -56,6 +56,10 @@ class BlockManager:
         self._excess_indices: dict[int, None] = {}  # The free ones from `block_limit` on.
         self._excess_blocks: dict[Block, None] = {}
         self._erased_blocks: list[tuple[int, int]] = []
+
+    def set_headroom(self, headroom_tokens: int) -> None:
+        """Apply the term's setting, which a standby does not have when it builds the tree."""
+        self._headroom_tokens = headroom_tokens
 
     @property
     def available_count(self) -> int:
@@ -138,7 +142,7 @@ class BlockManager:
             self._index_block(sequence.blocks[-1], sequence)
         if token_count == capacity < sequence.max_length - 1 and self._can_append_block(sequence):
             self._append_block(sequence)  # A chained step needs it before its token is known.
-        if token_count >= capacity or (token_count + self.headroom_tokens) % self._block_size == 1:
+        if token_count >= capacity or (token_count + self._headroom_tokens) % self._block_size == 1:
             self._update_reservation(sequence)
 
     def release_sequence(self, sequence: Sequence) -> None:
@@ -308,7 +312,7 @@ class BlockManager:
 
     def _count_required_blocks(self, sequence: Sequence) -> int:
         return count_required_blocks(
-            len(sequence.tokens), sequence.max_length, self.headroom_tokens, self._block_size
+            len(sequence.tokens), sequence.max_length, self._headroom_tokens, self._block_size
         )
 
     def _update_reservation(self, sequence: Sequence) -> None:

@@ -38,7 +38,7 @@ class KvManager:
         recovery.set_generations(generations)
         inventory = recovery.inventory
         self.blocks = recovery.blocks
-        self.blocks.headroom_tokens = start.settings.kv_headroom_tokens
+        self.blocks.set_headroom(start.settings.kv_headroom_tokens)
         self.block_size = inventory.block_size
         self._generations = generations
         self._inventory = inventory

@@ -27,7 +27,7 @@ PREEMPTED = "swapped out until KV memory is free"
 
 
 @dataclass(slots=True, eq=False)
-class Assignment:
+class SessionAssignment:
     """One start of a session in a group. Output that names an ended assignment is ignored."""
 
     assignment_id: int
@@ -50,8 +50,8 @@ class AdmissionController:
         clock: Clock,
         effects: list[SessionEffect],
     ) -> None:
-        self.running: dict[Session, Assignment] = {}
-        self.assignments_by_id: dict[int, Assignment] = {}
+        self.running: dict[Session, SessionAssignment] = {}
+        self.assignments_by_id: dict[int, SessionAssignment] = {}
         self._groups = groups
         self._recovery = recovery
         self._block_size = placement.block_size
@@ -252,7 +252,7 @@ class AdmissionController:
 
         assignment_id = next(self._assignment_ids)
         size = session.tokens.itemsize * len(session.tokens) + len(session.request.metadata)
-        assignment = Assignment(assignment_id, session, group, size, entry.has_priority)
+        assignment = SessionAssignment(assignment_id, session, group, size, entry.has_priority)
         self.running[session] = assignment
         self.assignments_by_id[assignment_id] = assignment
         self._running_counts[session.tenant] += 1
@@ -262,13 +262,13 @@ class AdmissionController:
         command = StartSequence(assignment_id, session.tag, session.request, token_ids)
         self._effects.append(SendGroupCommand(group.index, command))
 
-    def _requeue_session(self, assignment: Assignment) -> None:
+    def _requeue_session(self, assignment: SessionAssignment) -> None:
         self._end_assignment(assignment)
         has_priority = assignment.has_priority or assignment.is_confirmed
         entry = self._create_entry(assignment.session, has_priority=has_priority)
         self._queue.add_entry(entry, at_front=True)
 
-    def _end_assignment(self, assignment: Assignment) -> None:
+    def _end_assignment(self, assignment: SessionAssignment) -> None:
         session, capacity = assignment.session, assignment.group.capacity
         del self.running[session]
         del self.assignments_by_id[assignment.assignment_id]

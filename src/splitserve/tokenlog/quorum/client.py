@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import Callable, Sequence
 from typing import NoReturn, Self, TypeVar
 
 import msgspec
@@ -25,7 +25,6 @@ from splitserve.tokenlog.store import (
     LeadershipLostError,
     MemberHealth,
     StoreError,
-    Transaction,
 )
 
 logger = logging.getLogger(__name__)
@@ -119,21 +118,8 @@ class QuorumStore:
 
         read = PagedRead(ranges)
         while read.get_next_ranges():
-            read.add_page(await self._run_query(build_request, find_page, READ_TIMEOUT_S))
+            read.add_page(await self._run_query(build_request, find_page))
         return read.results
-
-    async def follow_transactions(self, after_revision: int) -> AsyncIterator[Transaction]:
-        def build_request(query_id: int, is_spare: bool) -> Message:
-            return messages.Follow(query_id, after_revision + 1)
-
-        def find_results(query: Query) -> list[messages.FollowResult]:
-            return query.select_responses(messages.FollowResult)
-
-        while True:
-            results = await self._run_query(build_request, find_results, None)
-            for entry in results[0].entries:
-                after_revision = entry.position.revision
-                yield Transaction(after_revision, entry.operations)
 
     def get_usage(self) -> StoreUsage | None:
         """Return the usage of the fullest node in the quorum that has the most free space."""
@@ -184,21 +170,18 @@ class QuorumStore:
             await asyncio.sleep(STATUS_INTERVAL_S)
             self._nodes.broadcast_message(messages.GetStatus(0))
 
-    async def _poll_quorum(self) -> list[messages.NodeStatus]:
-        def find_quorum(query: Query) -> list[messages.NodeStatus] | None:
-            statuses = query.select_responses(messages.NodeStatus)
+    async def _poll_quorum(self) -> list[messages.LogNodeStatus]:
+        def find_quorum(query: Query) -> list[messages.LogNodeStatus] | None:
+            statuses = query.select_responses(messages.LogNodeStatus)
             voters = [status for status in statuses if status.replica.is_voter]
             return voters if len(voters) >= self._nodes.quorum_size else None
 
-        return await self._run_query(
-            lambda query_id, _: messages.GetStatus(query_id), find_quorum, READ_TIMEOUT_S
-        )
+        return await self._run_query(lambda query_id, _: messages.GetStatus(query_id), find_quorum)
 
     async def _run_query(
         self,
         build_request: Callable[[int, bool], Message],
         find_result: Callable[[Query], ResultT | None],
-        timeout_s: float | None,
     ) -> ResultT:
         """Send a request to every voter until `find_result` returns a true value.
 
@@ -215,7 +198,7 @@ class QuorumStore:
 
         try:
             with nodes.open_query() as query:
-                async with asyncio.timeout(timeout_s):
+                async with asyncio.timeout(READ_TIMEOUT_S):
                     while not count_refusals():
                         await nodes.wait_until(self._has_quorum, None)
                         for index, status in enumerate(nodes.get_voters()):
@@ -257,7 +240,7 @@ class QuorumStore:
 
 async def probe_node(
     address: str, cluster_name: str, credentials: Credentials | None
-) -> messages.NodeStatus | None:
+) -> messages.LogNodeStatus | None:
     """Return the status of the node at `address`, or None unless a quorum journal node responds."""
     nodes = NodeLinks([address], cluster_name)
     (link,) = nodes.links

@@ -6,7 +6,7 @@ import time
 from collections.abc import Sequence
 
 from splitserve.tokenlog.quorum.links import ChangeNotifier, NodeLinks
-from splitserve.tokenlog.quorum.messages import Commit, GetStatus, Heartbeat, NodeStatus, Vote
+from splitserve.tokenlog.quorum.messages import Commit, GetStatus, Heartbeat, LogNodeStatus, Vote
 from splitserve.tokenlog.quorum.state import Term, estimate_size
 from splitserve.tokenlog.quorum.writer import Writer
 from splitserve.tokenlog.store import LeadershipLostError, Operation, Put
@@ -27,10 +27,10 @@ class QuorumWriter:
         self._heartbeat = Heartbeat(term, timeout_s)
         self._core = Writer(term, links.member_count, links.send_message)
         self._progress = ChangeNotifier()
-        self._has_ended = asyncio.Event()
+        self._has_ended = False
         self._checked_revision, self._consistent_at = 0, time.monotonic()
         self._send_heartbeat()
-        links.term_listener = self._handle_response
+        links.set_term_listener(self._handle_response)
         for status in links.get_voters():
             self._handle_response(status.name, status)
 
@@ -69,7 +69,7 @@ class QuorumWriter:
         """Return once a quorum has reported, after this call, that it has no later term."""
 
         def is_confirmed() -> bool:
-            statuses = query.select_responses(NodeStatus)
+            statuses = query.select_responses(LogNodeStatus)
             voter_count = sum(status.replica.is_voter for status in statuses)
             # A response can predate its node's restart from a backup. The links' statuses cannot.
             has_history = any(map(self._has_history, self._links.get_voters()))
@@ -81,16 +81,13 @@ class QuorumWriter:
                 await query.wait_until(is_confirmed, MIN_RESEND_INTERVAL_S)
         self._check_leadership()
 
-    async def wait_until_deposed(self) -> None:
-        await self._has_ended.wait()
-
     def resign_leadership(self) -> None:
-        if self._has_ended.is_set():
+        if self._has_ended:
             return
-        self._has_ended.set()
-        self._core.is_deposed = True
+        self._has_ended = True
+        self._core.end_term()
         self._timer.cancel()
-        self._links.term_listener = None
+        self._links.set_term_listener(None)
         self._links.broadcast_message(Heartbeat(self._core.term, 0))
         self._progress.notify_waiters()
 
@@ -101,7 +98,7 @@ class QuorumWriter:
         if self._core.is_deposed:
             raise LeadershipLostError(f"term {self._core.term.number} of the token log has ended")
 
-    def _handle_response(self, name: str, response: Vote | NodeStatus) -> None:
+    def _handle_response(self, name: str, response: Vote | LogNodeStatus) -> None:
         if isinstance(response, Vote):
             self._core.handle_vote(name, response)
         elif response.replica.is_voter:
@@ -112,7 +109,7 @@ class QuorumWriter:
         elif self._core.is_idle:
             self._progress.notify_waiters()
 
-    def _resend_commit(self, status: NodeStatus) -> None:
+    def _resend_commit(self, status: LogNodeStatus) -> None:
         """Repair a lost `Commit`, which blocks reads of the last entry until the next proposal."""
         core, replica = self._core, status.replica
         if core.is_idle and (replica.promised, replica.revision) == (core.term, self.revision - 1):
@@ -138,7 +135,7 @@ class QuorumWriter:
         elif time.monotonic() - self._consistent_at > ROLLBACK_TIMEOUT_S:
             self.resign_leadership()
 
-    def _has_history(self, status: NodeStatus) -> bool:
+    def _has_history(self, status: LogNodeStatus) -> bool:
         """Return whether a voter may hold the last committed entry, as one in any quorum does."""
         replica = status.replica
         if not self.revision:

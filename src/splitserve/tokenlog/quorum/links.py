@@ -12,7 +12,7 @@ from typing import TypeVar
 from splitserve.protocol.message import Message
 from splitserve.rpc.connection import Connection
 from splitserve.rpc.frame import Envelope
-from splitserve.tokenlog.quorum.messages import NodeStatus, OpenLog, QueryResponse, Vote
+from splitserve.tokenlog.quorum.messages import LogNodeStatus, OpenLog, QueryResponse, Vote
 from splitserve.tokenlog.quorum.state import get_quorum_size
 from splitserve.tokenlog.quorum.transport import send_or_drop
 
@@ -60,7 +60,7 @@ class NodeLinks(ChangeNotifier):
         self.log_name = log_name
         self.links = [NodeLink(self, address) for address in addresses]
         self.member_count = len(addresses)  # Until a node reports it.
-        self.term_listener: Callable[[str, Vote | NodeStatus], None] | None = None
+        self._term_listener: Callable[[str, Vote | LogNodeStatus], None] | None = None
         self._query_ids = itertools.count(1)
         self._queries: dict[int, Query] = {}
 
@@ -68,11 +68,16 @@ class NodeLinks(ChangeNotifier):
     def quorum_size(self) -> int:
         return get_quorum_size(self.member_count)
 
-    def get_statuses(self) -> dict[str, NodeStatus]:
+    def set_term_listener(
+        self, listener: Callable[[str, Vote | LogNodeStatus], None] | None
+    ) -> None:
+        self._term_listener = listener
+
+    def get_statuses(self) -> dict[str, LogNodeStatus]:
         """Return the connected nodes by name, so that two addresses of one node count once."""
         return {link.status.name: link.status for link in self.links if link.status}
 
-    def get_voters(self) -> list[NodeStatus]:
+    def get_voters(self) -> list[LogNodeStatus]:
         return [status for status in self.get_statuses().values() if status.replica.is_voter]
 
     def has_responsive_quorum(self) -> bool:
@@ -109,11 +114,11 @@ class NodeLinks(ChangeNotifier):
                 link.delays_s.append(times[link.name] - min(times.values()))
 
     def dispatch_response(self, name: str, response: Vote | QueryResponse) -> None:
-        if isinstance(response, NodeStatus):
+        if isinstance(response, LogNodeStatus):
             self.member_count = max(item.member_count for item in self.get_statuses().values())
             self.notify_waiters()
-        if self.term_listener and isinstance(response, Vote | NodeStatus):
-            self.term_listener(name, response)
+        if self._term_listener and isinstance(response, Vote | LogNodeStatus):
+            self._term_listener(name, response)
         if not isinstance(response, Vote) and (query := self._queries.get(response.query_id)):
             query.responses[name] = response
             query.response_times[name] = time.monotonic()
@@ -126,7 +131,7 @@ class NodeLink:
     def __init__(self, owner: NodeLinks, address: str) -> None:
         self.address = self.name = address
         self.connection: Connection | None = None
-        self.status: NodeStatus | None = None  # None while disconnected.
+        self.status: LogNodeStatus | None = None  # None while disconnected.
         self.failure_reason = ""
         self.responded_at = 0.0
         self.delays_s = deque([0.0] * DELAY_SAMPLE_COUNT, DELAY_SAMPLE_COUNT)
@@ -146,7 +151,7 @@ class NodeLink:
 
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
         self.responded_at = time.monotonic()
-        if isinstance(envelope.message, NodeStatus):
+        if isinstance(envelope.message, LogNodeStatus):
             self.status, self.name = envelope.message, envelope.message.name
         self._owner.dispatch_response(self.name, envelope.message)
 

@@ -58,13 +58,6 @@ class Read(Message):
     digest_only: bool
 
 
-class Follow(Message):
-    """Requests the entries from `revision` on. The node responds once it has applied the first."""
-
-    query_id: int
-    revision: int
-
-
 # From a node to a coordinator.
 
 
@@ -87,7 +80,7 @@ class ReplicaStatus(Message):
     detail: str
 
 
-class NodeStatus(Message):
+class LogNodeStatus(Message):
     query_id: int  # 0 if the node sends it because of a change.
     name: str
     member_count: int
@@ -111,11 +104,6 @@ class ReadResult(Message):
     page: ReadPage | None
 
 
-class FollowResult(Message):
-    query_id: int
-    entries: list[Entry]
-
-
 class RevisionUnavailable(Message):
     query_id: int
 
@@ -128,7 +116,7 @@ class Compare(Message):
     incarnation: int
 
 
-class Report(Message):
+class CompareResult(Message):
     incarnation: int  # Of the `Compare`.
     is_voter: bool
     state: DurableState
@@ -160,7 +148,7 @@ class Rows(Message):
     next_key: bytes | None
 
 
-CoordinatorRequest = Prepare | Accept | Commit | Heartbeat | GetStatus | Read | Follow
-QueryResponse = NodeStatus | ReadResult | FollowResult | RevisionUnavailable
+CoordinatorRequest = Prepare | Accept | Commit | Heartbeat | GetStatus | Read
+QueryResponse = LogNodeStatus | ReadResult | RevisionUnavailable
 PeerRequest = Compare | FetchEntries | FetchRows | Commit
-PeerResponse = Report | Entries | Rows
+PeerResponse = CompareResult | Entries | Rows

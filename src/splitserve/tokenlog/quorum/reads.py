@@ -14,8 +14,6 @@ from splitserve.tokenlog.quorum.integrity import (
     compute_checksum,
 )
 from splitserve.tokenlog.quorum.messages import (
-    Follow,
-    FollowResult,
     QueryResponse,
     Read,
     ReadPage,
@@ -28,12 +26,9 @@ from splitserve.tokenlog.store import Item, KeyRange
 MAX_RANGES_PER_READ = 128
 
 
-def serve_query(query: Read | Follow, database: Database, history: History) -> QueryResponse:
+def serve_query(query: Read, database: Database, history: History) -> QueryResponse:
     """The database must have applied `query.revision`."""
-    if isinstance(query, Follow):
-        if entries := history.get_entries(query.revision):
-            return FollowResult(query.query_id, entries)
-    elif page := _read_page(query, database, history):
+    if page := _read_page(query, database, history):
         digest = compute_checksum(page)
         return ReadResult(query.query_id, digest, None if query.digest_only else page)
     return RevisionUnavailable(query.query_id)

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from splitserve.tokenlog.quorum.messages import Report
+from splitserve.tokenlog.quorum.messages import CompareResult
 from splitserve.tokenlog.quorum.state import DurableState, get_quorum_size
 
 
@@ -21,9 +21,9 @@ class Recovery:
         self._peer_names = peer_names
         self._quorum_size = get_quorum_size(len(peer_names) + 1)
         self._tolerated_fault_count = len(peer_names) + 1 - self._quorum_size
-        self._reports: dict[str, Report] = {}
+        self._reports: dict[str, CompareResult] = {}
 
-    def add_report(self, peer_name: str, report: Report) -> None:
+    def add_report(self, peer_name: str, report: CompareResult) -> None:
         if report.incarnation == self.incarnation:  # An earlier report lacks later votes.
             self._reports[peer_name] = report
 
@@ -42,7 +42,7 @@ class Recovery:
             self.target = msgspec.structs.replace(newest, promised=promised)
             self.detail = "it is catching up with its peers"
 
-    def _exclude_other_logs(self, own_state: DurableState) -> list[Report] | None:
+    def _exclude_other_logs(self, own_state: DurableState) -> list[CompareResult] | None:
         """Treat a peer with another deployment's data as empty. None if this node may be one."""
         reports = list(self._reports.values())
         log_ids = [own_state.log_id, *(report.state.log_id for report in reports)]
@@ -56,7 +56,7 @@ class Recovery:
                 "empty the directory that does not belong to this cluster"
             )
             return None
-        empty = Report(self.incarnation, False, DurableState())
+        empty = CompareResult(self.incarnation, False, DurableState())
         return [report if report.state.is_same_log(log_id) else empty for report in reports]
 
     def _can_restart_cluster(

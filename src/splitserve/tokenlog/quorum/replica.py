@@ -65,9 +65,7 @@ class Replica:
         self._pending_accept: tuple[Hashable, messages.Accept] | None = None
         self._buffered_entries: dict[Position, Entry] = {}  # Committed ones, by predecessor.
         self._unsynced_replies: list[tuple[Hashable, Message]] = []
-        self._queries: deque[tuple[float, Hashable, messages.Read | messages.Follow]] = deque(
-            maxlen=MAX_QUERY_COUNT
-        )
+        self._queries: deque[tuple[float, Hashable, messages.Read]] = deque(maxlen=MAX_QUERY_COUNT)
         self._damage = self._disk_error = ""
         self._disk_error_at = 0.0
         self._is_backing_off = False
@@ -111,7 +109,7 @@ class Replica:
                     self._handle_accept(sender, message, now)
                 case messages.Commit() if self.is_voter:
                     self._learn_commit(message.position, now)
-                case messages.Read() | messages.Follow():
+                case messages.Read():
                     self._queries.append((now + QUERY_TIMEOUT_S, sender, message))
                 case _:
                     self._handle_peer_message(sender, message, now)
@@ -226,9 +224,11 @@ class Replica:
                 if self._peer_incarnations.get(message.node_name) != message.incarnation:
                     self._peer_incarnations[message.node_name] = message.incarnation
                     self._generation = self._generator.getrandbits(63)
-                report = messages.Report(message.incarnation, self._recovery is None, self.state)
+                report = messages.CompareResult(
+                    message.incarnation, self._recovery is None, self.state
+                )
                 self._unsynced_replies.append((sender, report))
-            case messages.Report() if self._recovery:
+            case messages.CompareResult() if self._recovery:
                 self._recovery.add_report(str(sender), message)
             case messages.FetchEntries():
                 self._learn_commit(message.committed, now)

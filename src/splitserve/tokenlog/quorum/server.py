@@ -34,7 +34,7 @@ _INCOMING_TYPE = (
     | messages.CoordinatorRequest
     | messages.PeerRequest
     | messages.PeerResponse
-    | messages.NodeStatus
+    | messages.LogNodeStatus
 )
 
 
@@ -92,10 +92,10 @@ class LogNode:
     def may_create_log(self) -> bool:
         return self.config.start_mode is StartMode.CREATE or self._knows_all_logs()
 
-    def build_status(self, log: "HostedLog", query_id: int = 0) -> messages.NodeStatus:
+    def build_status(self, log: "HostedLog", query_id: int = 0) -> messages.LogNodeStatus:
         used_bytes = sum(item.thread.used_bytes for item in self.logs.values())
         reusable_bytes = sum(item.thread.reusable_bytes for item in self.logs.values())
-        return messages.NodeStatus(
+        return messages.LogNodeStatus(
             query_id,
             self.config.name,
             len(self.config.members),
@@ -198,7 +198,9 @@ class HostedLog:
         if isinstance(destination, str):
             destination = self.peers[destination].connection
         if isinstance(destination, Connection):
-            if isinstance(message, messages.Report):  # The peer must first know every log's name.
+            if isinstance(
+                message, messages.CompareResult
+            ):  # The peer must first know every log's name.
                 destination.send_messages([self._node.build_status(self), message])
             else:
                 send_or_drop(destination, message)
@@ -256,7 +258,7 @@ class PeerLink:
         connection.send_message(messages.OpenLog(self._log.name, self._peer_name, member_names))
 
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
-        if isinstance(envelope.message, messages.NodeStatus):
+        if isinstance(envelope.message, messages.LogNodeStatus):
             for name in filter(CLUSTER_NAME_PATTERN.fullmatch, envelope.message.log_names):
                 self._node.open_log(name)
         elif isinstance(envelope.message, messages.PeerResponse):

@@ -37,6 +37,9 @@ class Writer:
         self._entry = Entry(self.term, self.committed, tuple(operations))
         self._start_round()
 
+    def end_term(self) -> None:
+        self.is_deposed = True
+
     def observe_voter(self, name: str, generation: int, promised: Term) -> None:
         if promised > self.term:
             self.is_deposed = True

@@ -51,7 +51,7 @@ class BlockStore:
             self.delete_file()  # Nothing else would erase the blocks of an earlier process.
             return
         self.detach_pool()
-        pager.cache.is_restoring = True
+        pager.cache.start_restore()
         self._task = asyncio.create_task(self._maintain_file(pager, handle_restored))
 
     def detach_pool(self) -> None:

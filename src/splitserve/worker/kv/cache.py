@@ -239,6 +239,9 @@ class KvCache:
         pages.sealed_checksums[layers, block] = checksums * (lengths == table.block_size)
         table.mark_changed(block)
 
+    def start_restore(self) -> None:
+        self.is_restoring = True
+
     def finish_restore(self) -> None:
         self.is_restoring = False
         self._dropped_generations.clear()
