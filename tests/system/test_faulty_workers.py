@@ -94,7 +94,7 @@ def test_worker_with_a_full_disk_serves_and_leaves_no_partial_blob(cluster, run_
         cluster.wait_for_worker(OTHER_COPY, "down")
         cluster.inject_fault("restart", OTHER_COPY)
         wait_until_only_disk_is_degraded()
-        assert [path for path in directory.glob("*/*") if not path.is_dir()] == []
+        assert [path for path in directory.glob("*/**/*") if path.is_file()] == []
 
 
 def test_200_streams_continue_after_a_reset_in_the_middle_of_a_reply(

@@ -67,6 +67,27 @@ def test_nearly_full_disk_gets_no_blocks(tmp_path, monkeypatch):
     assert list_files(tmp_path) == []
 
 
+@pytest.mark.parametrize("file_kind", ["new chain", "existing chain", "block"])
+def test_failed_write_changes_no_file(tmp_path, monkeypatch, file_kind):
+    store, write_bytes = open_chain_store(tmp_path), Path.write_bytes
+    store.add_chain(1, BLOCK_KEYS[:2])
+    expected_files = {path: path.read_bytes() for path in list_files(tmp_path)}
+
+    def write_prefix(path, data):
+        write_bytes(path, data[:5])
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    writes = {
+        "new chain": lambda: store.add_chain(2, BLOCK_KEYS),
+        "existing chain": lambda: store.add_chain(1, BLOCK_KEYS),
+        "block": lambda: store.write_block(BLOCK_KEYS[0], create_pages(BLOCK_KEYS[0])),
+    }
+    monkeypatch.setattr(Path, "write_bytes", write_prefix)
+    with pytest.raises(OSError, match="No space left"):
+        writes[file_kind]()
+    assert {path: path.read_bytes() for path in list_files(tmp_path)} == expected_files
+
+
 def test_files_of_another_pool_are_deleted(tmp_path):
     save_chain(open_chain_store(tmp_path), 1, BLOCK_KEYS)
     assert open_chain_store(tmp_path, handle="other").read_blocks(BLOCK_KEYS) == []

@@ -23,6 +23,7 @@ MIN_FREE_BYTES = 2 * 2**30  # The block store and a log node need the disk more.
 MAX_ERASED_TAGS = 4096
 _CHECKSUM_SIZE = 8
 _CHAIN_SUFFIX = ".chain"
+_PARTIAL_NAME = "partial"
 _BLOCK_NAME = re.compile(r"((?:[0-9a-f]{2})+)\.([1-9a-f][0-9a-f]*)")  # The key and the layer mask.
 
 Pages = Mapping[int, bytes]  # Full pages of one block, by layer.
@@ -152,8 +153,15 @@ class ChainStore:
         return pages
 
     def _write_file(self, path: Path, data: bytes) -> None:
+        """Replace `path` atomically. After a crash, `_open_directory` deletes the partial file."""
+        partial_path = self._path / _PARTIAL_NAME
         with self.monitor.track_write(len(data)):
-            path.write_bytes(data)
+            try:
+                partial_path.write_bytes(data)
+                partial_path.replace(path)
+            except OSError:
+                partial_path.unlink(missing_ok=True)
+                raise
 
     def _remove_chain(self, tag: int) -> None:
         self._get_chain_path(tag).unlink(missing_ok=True)
