@@ -249,6 +249,16 @@ async def test_first_damage_has_all_layers_verified_before_the_problem_ends(
     await wait_until(lambda: pair.backup.served_bytes == expected_bytes)
 
 
+async def test_damage_to_a_restored_page_is_reported_once_it_was_verified(pair, monkeypatch):
+    pair.pages.is_restored[4, 2] = True
+    monkeypatch.setattr(disk_scrub, "MIN_PAUSE_S", 0.01)
+    await wait_until(lambda: not pair.pages.is_restored[4, 2])
+    page = read_pages(pair.primary.device, LAYOUT, 2)[4]
+    with pair.backup.checkpoint_path.open("r+b") as file:
+        os.pwrite(file.fileno(), flip_bit(page, 77), file.read().index(page))
+    await pair.wait_for_problem("KV on the disk was damaged")
+
+
 async def test_read_that_hangs_cannot_write_to_the_layer_later(pair, expected_tokens, monkeypatch):
     released, started, finished = threading.Event(), [], []
 

@@ -216,6 +216,7 @@ class Pager:
         if len(failed) and is_readable:
             self._record_damage(layer, failed)
         self._lose_pages(layer, failed)
+        pages.is_restored[layer, blocks] = False  # A later mismatch is not a torn write.
         return is_readable
 
     async def _read_slots(self, layer: int, slots: list[int]) -> list[bytes]:

@@ -29,7 +29,6 @@ class DiskMonitor:
         # Emulated workers share one real disk, which must not be their limit.
         self.uses_page_cache = throttle is not None
         self.read_bytes = 0
-        self.is_scrub_due = False  # Damage was found, and the other layers are not verified yet.
         self._throttle = throttle
         self._lock = threading.Lock()
         self._start_times: list[float] = []  # Of the running transfers, oldest first.
@@ -41,6 +40,12 @@ class DiskMonitor:
         self._measured_s = 0.0
         self._problem: str | None = None
         self._problem_expiry = 0.0
+        self._damaged_at: float | None = None
+
+    @property
+    def has_damage(self) -> bool:
+        """Whether damage was found, and some layer on disk has not been verified since."""
+        return self._damaged_at is not None
 
     @property
     def is_hung(self) -> bool:
@@ -50,7 +55,7 @@ class DiskMonitor:
     def problem(self) -> str | None:
         if self.is_hung:
             return f"the disk has not completed a request for {HANG_TIMEOUT_S:g} s"
-        is_current = self.is_scrub_due or time.monotonic() < self._problem_expiry
+        is_current = self.has_damage or time.monotonic() < self._problem_expiry
         return self._problem if is_current else None
 
     def get_status(self) -> DiskStatus:
@@ -66,7 +71,12 @@ class DiskMonitor:
     def record_damage(self, problem: str) -> None:
         """Report `problem` at least until all layers on disk have been verified."""
         self.record_problem(problem)
-        self.is_scrub_due = True
+        self._damaged_at = time.monotonic()
+
+    def clear_damage_before(self, verified_at: float) -> None:
+        """Record that all layers on disk have been verified since the time `verified_at`."""
+        if self._damaged_at is not None and self._damaged_at < verified_at:
+            self._damaged_at = None
 
     @contextlib.contextmanager
     def track_read(self, byte_count: int, *, is_sequential: bool = True) -> Iterator[None]:

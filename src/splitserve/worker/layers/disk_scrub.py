@@ -1,16 +1,15 @@
 """Verifies the layers on disk, so that damage is repaired before a failover needs them.
 
-Its reads also keep the measured rate of the disk current. Damage is seldom confined to one file,
-so it starts an urgent pass, which uses half of the disk's time.
+Its reads also keep the measured rate of the disk current. See journal/layer-storage.md.
 """
 
 import asyncio
+import math
 import mmap
-import random
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Hashable, Iterator
 from functools import partial
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from splitserve.worker.block_store.image_reader import count_aligned_pages
 from splitserve.worker.block_store.pager import Pager
@@ -20,47 +19,86 @@ from splitserve.worker.weights.blob_store import BlobStore
 READ_BYTES = 32 * 2**20  # Of KV per check, like the largest blob.
 MIN_PAUSE_S = 1.0
 MAX_PAUSE_S = 10.0  # So that the recovery of a slow disk is noticed.
-MAX_DISK_SHARE = 0.05
+MAX_DISK_SHARE = 0.05  # Of regular checks. Urgent checks use half of the disk's time.
+# Writes above this share of the read rate, as in a restoration, have priority over first checks.
+BUSY_WRITE_SHARE = 0.1
 
-_Check = tuple[int, Callable[[memoryview], Awaitable[object]]]  # With the scratch size it needs.
+
+class _Check(NamedTuple):
+    key: Hashable
+    scratch_size: int
+    verify_data: Callable[[memoryview], Awaitable[object]]
 
 
-async def scrub_disk_layers(layers: LayerSet, pager: Pager, store: BlobStore) -> NoReturn:
-    scratch, duration_s = memoryview(b""), 0.0
-    monitor = store.disk.monitor
-    while True:
+class DiskScrubber:
+    """Verifies the least recently verified data first, so a cancellation loses no progress.
+
+    A check is urgent if it has not run since the last damage, the start or its layer's eviction.
+    """
+
+    def __init__(self, layers: LayerSet, pager: Pager, store: BlobStore) -> None:
+        self._layers = layers
+        self._pager = pager
+        self._store = store
+        self._monitor = store.disk.monitor
+        self._verified_at: dict[Hashable, float] = {}  # When each check's last run started.
+        self._write_sample = (0.0, 0)  # A time, and the bytes written before it.
+        self._is_disk_busy = False
+
+    async def run_checks(self) -> NoReturn:
+        scratch, duration_s = memoryview(b""), 0.0
+        self._write_sample = time.monotonic(), self._monitor.get_status().written_bytes
         await asyncio.sleep(MIN_PAUSE_S)
-        is_urgent = monitor.is_scrub_due
-        checks = list(_list_checks(layers, pager, store))
-        random.shuffle(checks)  # Every load interrupts a pass.
-        for size, run_check in checks:
-            if monitor.is_scrub_due and not is_urgent:
-                break
-            pause_s = duration_s if is_urgent else max(duration_s / MAX_DISK_SHARE, MIN_PAUSE_S)
-            await asyncio.sleep(pause_s)
-            while monitor.is_hung:  # Every check would fail, and discard intact data.
+        while True:
+            self._sample_write_rate()
+            regular_pause_s = min(max(duration_s / MAX_DISK_SHARE, MIN_PAUSE_S), MAX_PAUSE_S)
+            check = self._select_check()
+            await asyncio.sleep(duration_s if check and self._is_urgent(check) else regular_pause_s)
+            if check is None:
+                continue
+            while self._monitor.is_hung:  # Every check would fail, and discard intact data.
                 await asyncio.sleep(MIN_PAUSE_S)
-            if len(scratch) < size:  # Populated, because page faults would lower the measured rate.
-                flags = mmap.MAP_PRIVATE | mmap.MAP_POPULATE
+            if len(scratch) < check.scratch_size:
+                # Populated, because page faults would lower the measured rate.
+                size, flags = check.scratch_size, mmap.MAP_PRIVATE | mmap.MAP_POPULATE
                 scratch = memoryview(await asyncio.to_thread(mmap.mmap, -1, size, flags))
             started_at = time.monotonic()
-            await run_check(scratch[:size])
-            duration_s = min(time.monotonic() - started_at, MAX_PAUSE_S * MAX_DISK_SHARE)
-        if is_urgent:
-            monitor.is_scrub_due = False
+            await check.verify_data(scratch[: check.scratch_size])
+            self._verified_at[check.key] = started_at
+            duration_s = time.monotonic() - started_at
 
+    def _select_check(self) -> _Check | None:
+        """Return the oldest check, and clear the monitor's damage if all have passed since then."""
+        checks = list(self._list_checks())
+        times = {check.key: self._verified_at.get(check.key, -math.inf) for check in checks}
+        self._verified_at = times
+        self._monitor.clear_damage_before(min(times.values(), default=math.inf))
+        return min(checks, key=lambda check: times[check.key], default=None)
 
-def _list_checks(layers: LayerSet, pager: Pager, store: BlobStore) -> Iterator[_Check]:
-    async def verify_blob(digest: str, scratch: memoryview) -> None:
-        if store.has_blob(digest):
-            await store.read_blob(digest, scratch)
+    def _is_urgent(self, check: _Check) -> bool:
+        is_first_run = self._verified_at[check.key] == -math.inf
+        return self._monitor.has_damage or (is_first_run and not self._is_disk_busy)
 
-    layout = pager.cache.layout
-    page_count = count_aligned_pages(layout.page_bytes, READ_BYTES)
-    for layer in layers.hosted[len(layers.targets) :]:
-        for start in range(0, layout.block_count, page_count):
-            blocks = range(start, min(start + page_count, layout.block_count))
-            yield len(blocks) * layout.page_bytes, partial(pager.verify_pages, layer, blocks)
-        for buffer in layers.list_buffers([layer]):
-            for blob in buffer.blobs:
-                yield blob.size, partial(verify_blob, blob.digest)
+    def _sample_write_rate(self) -> None:
+        now, status = time.monotonic(), self._monitor.get_status()
+        start_time, start_bytes = self._write_sample
+        if now - start_time >= MIN_PAUSE_S / 2:
+            write_rate = (status.written_bytes - start_bytes) / (now - start_time)
+            self._is_disk_busy = write_rate > BUSY_WRITE_SHARE * status.read_rate
+            self._write_sample = now, status.written_bytes
+
+    def _list_checks(self) -> Iterator[_Check]:
+        layers, layout = self._layers, self._pager.cache.layout
+        page_count = count_aligned_pages(layout.page_bytes, READ_BYTES)
+        for layer in layers.hosted[len(layers.targets) :]:
+            for start in range(0, layout.block_count, page_count):
+                blocks = range(start, min(start + page_count, layout.block_count))
+                verify_pages = partial(self._pager.verify_pages, layer, blocks)
+                yield _Check((layer, start), len(blocks) * layout.page_bytes, verify_pages)
+            for buffer in layers.list_buffers([layer]):
+                for blob in buffer.blobs:
+                    yield _Check(blob.digest, blob.size, partial(self._verify_blob, blob.digest))
+
+    async def _verify_blob(self, digest: str, scratch: memoryview) -> None:
+        if self._store.has_blob(digest):
+            await self._store.read_blob(digest, scratch)

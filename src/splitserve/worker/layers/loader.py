@@ -22,7 +22,7 @@ from splitserve.worker.execution.device_thread import GraphRunner
 from splitserve.worker.interface import CommandError
 from splitserve.worker.kv.cache import KvCache
 from splitserve.worker.layers.assignment import LayerSet
-from splitserve.worker.layers.disk_scrub import scrub_disk_layers
+from splitserve.worker.layers.disk_scrub import DiskScrubber
 from splitserve.worker.layers.weights import LayerWeights
 from splitserve.worker.weights.blob_store import BlobStore
 
@@ -58,6 +58,7 @@ class LayerLoader:
         self._blob_store = blob_store
         self._block_store = block_store
         self._pager = Pager(cache, device, blob_store.disk)
+        self._scrubber = DiskScrubber(layers, self._pager, blob_store)
         self._device_layers: set[int] = set()  # Those that the device's pool has.
         self._tasks: dict[Hashable, asyncio.Task[None]] = {}
         self._errors: dict[Hashable, str] = {}  # Of the jobs whose last attempt failed.
@@ -254,7 +255,7 @@ class LayerLoader:
 
     async def _scrub_disk(self) -> None:
         await asyncio.to_thread(self._device.release_recycled_memory)  # No load is left to use it.
-        await scrub_disk_layers(self._layers, self._pager, self._blob_store)
+        await self._scrubber.run_checks()
 
     def _list_unloaded_buffers(self, layer: int) -> list[BufferSpec]:
         buffers = self._layers.list_buffers([layer])
