@@ -33,6 +33,7 @@ from splitserve.worker.block_store import store as block_store
 from splitserve.worker.block_store.file import BlockFile
 from splitserve.worker.disk import monitor as disk_monitor
 from splitserve.worker.layers import disk_scrub
+from splitserve.worker.layers.weights import LayerWeights
 from splitserve.worker.weights.blob_store import BLOB_DIRECTORY
 from tests.helpers import TIMEOUT_S, flip_bit, wait_until
 from tests.worker.core_harness import create_chain, create_step, decode_states, list_keys
@@ -162,6 +163,33 @@ async def test_eviction_does_not_restart_a_running_load(pair, monkeypatch):
     may_finish.set()
     await pair.backup.wait_for_report(lambda report: report.residency[4] == Residency.MEMORY)
     assert started_layers == [3, 4]
+
+
+async def test_new_served_layers_do_not_restart_a_running_load(pair, monkeypatch):
+    started_layers, started_handles, may_finish = [], [], asyncio.Event()
+    load_layer, load_buffer = pager.Pager.load_layer, LayerWeights.load_buffer
+
+    async def load_layer_slowly(self, layer):
+        started_layers.append(layer)
+        await may_finish.wait()
+        await load_layer(self, layer)
+
+    async def load_buffer_slowly(self, buffer, peers):
+        started_handles.append(buffer.handle)
+        await may_finish.wait()
+        await load_buffer(self, buffer, peers)
+
+    monkeypatch.setattr(pager.Pager, "load_layer", load_layer_slowly)
+    monkeypatch.setattr(LayerWeights, "load_buffer", load_buffer_slowly)
+    pair.backup.send_message(AssignLayers(10, [5], [3, 4, *FIRST]))
+    await wait_until(lambda: started_layers and started_handles)
+    pair.backup.send_message(AssignLayers(11, LAST, FIRST))
+    await pair.backup.wait_for_report(lambda report: report.assignment_version == 11)
+    await pair.backup.get_report()
+    may_finish.set()
+    await pair.backup.wait_for_report(lambda report: min(report.residency[3:]) == Residency.MEMORY)
+    assert started_layers == [5, 3, 4]
+    assert len(started_handles) == len(set(started_handles))
 
 
 async def test_copy_of_an_absent_page_is_completed_from_the_disk(pair, expected_tokens):

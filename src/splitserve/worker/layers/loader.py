@@ -10,7 +10,6 @@ import logging
 import time
 from collections.abc import Callable, Coroutine, Hashable, Iterator
 from functools import partial
-from itertools import islice
 from typing import Any, NoReturn
 
 from splitserve.protocol.worker import BufferSpec, LoadProgress, Residency
@@ -215,12 +214,15 @@ class LayerLoader:
                 yield ("evict", layer), partial(self._evict_layer, layer)
 
     def _list_loads(self, layers: list[int]) -> _Jobs:
+        """Running loads of `layers` come first, because a cancellation discards their reads."""
         unloaded_layers = [layer for layer in layers if layer not in self._pager.loaded_layers]
+        unloaded_layers.sort(key=lambda layer: ("load KV", layer) not in self._tasks)
         if not self._pager.cache.is_restoring:
             for layer in unloaded_layers[:MAX_KV_LOADS]:
                 yield ("load KV", layer), partial(self._pager.load_layer, layer)
-        buffers = ((layer, item) for layer in layers for item in self._list_unloaded_buffers(layer))
-        for layer, buffer in islice(buffers, MAX_BUFFER_LOADS):
+        buffers = [(layer, item) for layer in layers for item in self._list_unloaded_buffers(layer)]
+        buffers.sort(key=lambda item: ("load buffer", item[1].handle) not in self._tasks)
+        for layer, buffer in buffers[:MAX_BUFFER_LOADS]:
             job = partial(self._weights.load_buffer, buffer, self._get_blob_sources(layer))
             yield ("load buffer", buffer.handle), job
         for layer in layers:
