@@ -94,6 +94,24 @@ Under the profile's cap, the largest loads of four failovers in `seven_workers.j
 A read's size follows the measured rate. Eight reads of 8 MiB take 0.8 s on the profile's disk, which an urgent
 load would have to wait for.
 
+## Restarted loads
+
+After a power loss of all machines, workers read 830 to 940 MB for about 500 MB of served layers. The assignment
+changed repeatedly (see layer-moves.md), and a new served layer displaced the running loads of later ones, which lost
+their reads. Running loads now keep their slots while their layers are still needed as urgently. A test reproduces the
+restart; its share of those bytes was not measured.
+
+## The scrub
+
+Flipped bits in backups stayed latent for minutes, and a later failure stalled for 16.9 s. Every load restarted the
+pass in a new random order, so its time had no bound. Also, a restored page counted as a torn write for as long as it
+was not rewritten, so its damage was never reported.
+
+The scrub now remembers when each check last ran, and runs the oldest. Checks that have never run, and all checks after
+damage, use half of the disk's time. An unconditional fast pass after a start would compete with the writes of the
+restoration, so first checks keep the regular pace while writes exceed 10% of the read rate. That threshold is a
+guess. The pacing is tested in virtual time, and the restoration time was not measured again.
+
 ## The emulated disk
 
 The cap is a queue inside the worker, whose rates the launcher sets through a file. A cgroup limit needs root, and
