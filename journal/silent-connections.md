@@ -18,7 +18,8 @@ longest took 11.6 s from injection to progress before the fix, and 5.8 s after i
 ## Choice
 
 The timeout applies where the peer sends periodically: from gateways to coordinators, from coordinators to journal
-nodes, and from schedulers to workers. It equals the TCP timeout, so a silent peer is handled like a partition.
+nodes, from schedulers to workers, and on spare connections. It also applies to a worker's reply to `Hello`.
+It equals the TCP timeout, so a silent peer is handled like a partition.
 
 Two options were rejected without being built. Detecting a partial record needs a Python hook in every TLS read.
 Heartbeats on all connections would also cover the remaining ones, but add traffic between every pair of workers.

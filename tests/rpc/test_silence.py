@@ -4,6 +4,7 @@ import asyncio
 
 from splitserve.rpc.connection import RepliesOnly
 from splitserve.rpc.endpoint import Endpoint
+from splitserve.rpc.pool import PooledEndpoint
 from tests.helpers import wait_until
 
 
@@ -46,3 +47,16 @@ async def test_only_a_connection_that_lacks_its_heartbeats_is_replaced(monkeypat
         server.close()
     assert set(reasons) == {"it does not answer"}
     assert len(idle.connections) == len(active.connections) == 1
+
+
+async def test_silent_spare_connection_is_replaced(monkeypatch):
+    monkeypatch.setattr("splitserve.rpc.pool.SILENCE_CHECK_INTERVAL_S", 0.01)
+    endpoint, peer = PooledEndpoint(int, None), ConnectionRecorder()
+    server = await endpoint.listen("127.0.0.1", 0, peer)
+    endpoint.set_addresses([f"127.0.0.1:{server.sockets[0].getsockname()[1]}"])
+    try:
+        await wait_until(lambda: len(peer.connections) >= 2)
+        assert not peer.connections[0].is_open
+    finally:
+        endpoint.set_addresses([])
+        server.close()

@@ -166,9 +166,13 @@ class Connection(asyncio.BufferedProtocol):
                 async with asyncio.timeout(SILENCE_CHECK_INTERVAL_S):
                     await self._closed.wait()
             except TimeoutError:
-                self._silent_check_count += 1
-                if self._silent_check_count > MAX_SILENT_CHECK_COUNT:
-                    self.close("it does not answer")
+                self.check_silence()
+
+    def check_silence(self) -> None:
+        """Close the connection if no data has arrived during `MAX_SILENT_CHECK_COUNT` calls."""
+        self._silent_check_count += 1
+        if self._silent_check_count > MAX_SILENT_CHECK_COUNT:
+            self.close("it does not answer")
 
     # asyncio.BufferedProtocol
 
