@@ -55,3 +55,9 @@ just after the ramp-up, while it grew from 8 rows.
 
 The window counts rows, whatever their position, so a prompt that starts deep in a cached context overshoots for a few
 round trips. The sessions keep 0.6 rather than 0.5, and the long prompt pays for that margin.
+
+## The minimum window
+
+With a minimum of one row, the replica group test measured a stall of 12.6 s, in which a prompt of 300 tokens joins
+three answers. The minimum is now four rows, and the test passes. The cost is that a few sequences on a compute-bound
+device can fall below their share. The figures above were measured with a minimum of one row.

@@ -12,6 +12,7 @@ from splitserve.clock import Clock
 from splitserve.scheduler.batching.token_time import TokenTimeEstimate
 
 INITIAL_SIZE = 8
+MIN_SIZE = 4  # Beside a few sequences, no size meets the target, and prompts must still progress.
 ASSUMED_ROW_COST = 2.5  # Of a prompt row until it is measured, in decode rows.
 MIN_TOKEN_TIME_RATIO = 0.75
 MAX_RESIZE_FACTOR = 2  # Per round trip, in either direction.
@@ -80,7 +81,7 @@ class PrefillWindow:
         if estimate > self.size:
             self.size, self._sized_for_s = estimate, token_time_s
         elif excess > target and is_significant:
-            self.size = max(estimate, min(self.size / MAX_RESIZE_FACTOR, row_count), 1)
+            self.size = max(estimate, min(self.size / MAX_RESIZE_FACTOR, row_count), MIN_SIZE)
         if not self._token_time.is_extrapolated(load):
             self.confirmed_size = max(self.confirmed_size, estimate)
         self.confirmed_size = min(self.confirmed_size, self.size)
