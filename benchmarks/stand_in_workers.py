@@ -109,7 +109,8 @@ class StandInWorker:
                 self.scheduler.send_message(self._build_report(command))
             case messages.Configure():
                 group.workers_by_id[command.worker_id] = self
-                self._configuration_version, self.endpoint.epoch = command.version, command.epoch
+                self._configuration_version = command.version
+                self.endpoint.set_epoch(command.epoch)
             case messages.CopyBlocks(copies):
                 for copy in copies:
                     table.assign_header(copy.target)

@@ -72,7 +72,7 @@ async def connect_pair(credentials):
     async with start_server(credentials) as (port, server_handler):
         endpoint = Endpoint(bytes, credentials, incarnation=42)
         connection = await endpoint.connect(f"{HOST}:{port}", EchoHandler())
-        endpoint.epoch = 7
+        endpoint.set_epoch(7)
         with contextlib.closing(connection):
             yield connection, server_handler
 

@@ -85,7 +85,7 @@ async def test_altered_data_is_used_only_without_the_fence(
         pool_id = xxh3_64_intdigest(b"pool")
         message = KvAppend(KvPayload(pool_id, SHARDS[1], [header], ranges, data), 0)
     peer = await WorkerClient(receiver.address, incarnation=clients[0].member.incarnation).connect()
-    peer.endpoint.epoch = 1
+    peer.endpoint.set_epoch(1)
     peer.send_message(message)
     with pytest.raises(RemoteError):  # The reply shows that the worker has handled `message`.
         await peer.send_request(Done())

@@ -50,7 +50,7 @@ async def workers(start_worker, roles):
 
 async def connect_as_worker(target, roles, incarnation=None):
     peer = WorkerClient(target.address, incarnation=incarnation, credentials=roles["worker"])
-    peer.endpoint.epoch = 1
+    peer.endpoint.set_epoch(1)
     return await peer.connect()
 
 

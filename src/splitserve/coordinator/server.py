@@ -121,7 +121,7 @@ class CoordinatorServer:
         )
         leadership = election.leadership
         logger.info("elected at epoch %d", leadership.epoch)
-        self._endpoint.epoch = leadership.epoch
+        self._endpoint.set_epoch(leadership.epoch)
         self._store.sent_bytes = 0
         self._leader_transfer.record_term_start()
         self._term = LeaderTerm(

@@ -81,7 +81,7 @@ class LeaderTerm:
         """Serve until the leadership is lost or the core fails. Raises an `ExceptionGroup`."""
         config, store, leadership = self._config, self._store, self._leadership
         hello = Hello(leadership.cluster_id, leadership.epoch, leadership.record.nonce)
-        self._endpoint.epoch = leadership.epoch
+        self._endpoint.set_epoch(leadership.epoch)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._run_log())
             record = await prepare_cluster_record(

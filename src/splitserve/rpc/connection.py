@@ -77,8 +77,10 @@ class RepliesOnly:
 class SenderIdentity(Protocol):
     """The values stamped on each outgoing frame."""
 
-    epoch: int
     incarnation: int
+
+    @property
+    def epoch(self) -> int: ...
 
 
 class Connection(asyncio.BufferedProtocol):

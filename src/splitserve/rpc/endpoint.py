@@ -30,13 +30,21 @@ class Endpoint:
         server_role: str | None = None,
     ) -> None:
         """`server_role` replaces the role to which the role of `credentials` usually connects."""
-        self.epoch = 0
+        self._epoch = 0
         self.incarnation = secrets.randbits(63) if incarnation is None else incarnation
         self._incoming_type = incoming_type
         self._credentials = credentials
         self._client_context = (
             credentials.create_endpoint_context(server_role) if credentials else None
         )
+
+    @property
+    def epoch(self) -> int:
+        return self._epoch
+
+    def set_epoch(self, epoch: int) -> None:
+        """Put `epoch` in the header of every later frame, on all connections."""
+        self._epoch = epoch
 
     async def listen(self, host: str, port: int, handler: Handler) -> asyncio.Server:
         """Accept connections. Closing the returned server leaves accepted connections open."""

@@ -86,7 +86,7 @@ class GroupServer:
                 self._shadow.core.apply_commands(batch)
             case batch:
                 self.dispatch_event(batch)
-                self.endpoint.epoch = self.core.workers.epoch
+                self.endpoint.set_epoch(self.core.workers.epoch)
 
     def handle_close(self, connection: Connection) -> None:
         if not self._result.done():

@@ -252,7 +252,7 @@ class WorkerServer:
     def _apply_configuration(self) -> None:
         fencing = self._core.fencing
         configuration = fencing.configuration
-        self._endpoint.epoch = configuration.epoch
+        self._endpoint.set_epoch(configuration.epoch)
         replica_ids = [target.worker_id for target in configuration.replicas]
         self._peers.set_members(fencing.peers, replica_ids + configuration.successors)
 

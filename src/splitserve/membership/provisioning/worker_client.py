@@ -61,7 +61,7 @@ class WorkerClients:
     def execute_effect(self, effect: effects.WorkerEffect) -> None:
         match effect:
             case effects.SetEpoch(epoch):
-                self._context.endpoint.epoch = epoch
+                self._context.endpoint.set_epoch(epoch)
             case effects.ConnectWorker(worker_id, address):
                 if previous := self._clients.get(worker_id):
                     previous.close()

@@ -100,7 +100,7 @@ class Pager:
 
     def trim_tails(self, layers: Collection[int]) -> None:
         """Release the pages that `layers`, which are sparse, must not or need not keep."""
-        self.cache.congested_layers = set() if self.file else set(layers)
+        congested_layers = set() if self.file else set(layers)
         tail_block_count = self.cache.layout.tail_block_count
         for layer in layers:
             blocks = self._pages.list_resident_blocks(layer)
@@ -111,8 +111,9 @@ class Pager:
             for block in released_blocks.tolist():
                 self._device.erase_kv_page(layer, block, 0)
             if len(blocks) - len(released_blocks) > CONGESTION_WATERMARK * tail_block_count:
-                self.cache.congested_layers.add(layer)
-        if not (self.file and self.cache.congested_layers):
+                congested_layers.add(layer)
+        self.cache.set_congested_layers(congested_layers)
+        if not (self.file and congested_layers):
             self._uncongested_at = time.monotonic()
         elif time.monotonic() - self._uncongested_at > CONGESTION_TIMEOUT_S:
             self._disk.monitor.record_problem("the disk is too slow for the KV of its backups")

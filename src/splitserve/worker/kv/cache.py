@@ -51,7 +51,7 @@ class KvCache:
         self.table = BlockTable(layout, inventory_version)
         self.is_attached = True  # Otherwise the storage may hold another pool.
         self.is_restoring = False
-        self.congested_layers: set[int] = set()  # On disk, with no memory for further pages.
+        self.congested_layers = frozenset[int]()  # On disk, with no memory for further pages.
         self._storage = storage
         self._pool_id = xxh3_64_intdigest(handle.encode())
         self._plans: list[StepPlan] = []  # Of the submitted steps.
@@ -68,6 +68,9 @@ class KvCache:
 
     def has_layers(self, layers: LayerRange) -> bool:
         return 0 <= layers[0] < layers[1] <= self.layout.layer_count
+
+    def set_congested_layers(self, layers: set[int]) -> None:
+        self.congested_layers = frozenset(layers)
 
     def set_hosted_layers(self, layers: frozenset[int]) -> None:
         if layers != self.table.hosted_layers:
