@@ -1,6 +1,5 @@
 """Behaviour that the random schedules do not check: queue limits, rebuild order and spares."""
 
-import dataclasses
 import itertools
 
 from msgspec.structs import replace
@@ -40,9 +39,6 @@ def test_full_queue_refuses_at_once_and_only_its_own_tenant():
 
 def test_sessions_resume_one_after_another_when_all_kv_of_a_shard_is_lost():
     world = create_world(copy_count=1)
-    # With paced prompts, the first answer would end before the last one starts.
-    world.settings = dataclasses.replace(world.settings, min_decode_share=0)
-    world.replace_leader()
     gateway = RecordingGateway(world)
     for channel in range(3):
         gateway.open_session(channel)
