@@ -77,6 +77,21 @@ The result of a step that was declared lost is now accepted. A last replica whos
 completes its answers. At first the next row still waited for the late step's repetition, until that counted as lost too.
 With a delay of 0.2 s, 27 tokens took 9.8 s of virtual time. They take 6.2 s now that a late result ends that wait.
 
+## Why 20% loss had no margin
+
+With six sessions, one seed had 38.9 tokens/s, against 43.5 with the worker dead. The worker and its outgoing link each
+had a hold-down that grew from 0.5 to 2 to 8 s, so one fault got up to four early retries, each with a stall. A new
+late poll during a hold-down extended it, but did not make it grow. Now a worker and its outgoing links share one
+backoff, which grows with each new symptom. Symptoms that start within 0.5 s count as one incident.
+
+| Slowest session's tokens/s from 5 to 7 s after the fault, seeds 1 to 14 | Worst three | Median |
+|---|--:|--:|
+| Separate backoffs | 38.9, 39.2, 40.8 | 42.9 |
+| A shared backoff (chosen) | 41.8, 43.0, 43.2 | 43.7 |
+
+Remembering a relapse for 10 s instead of 2 s changed nothing in three seeds. The two parts of the change were not
+measured separately.
+
 ## The stall of one worker's fault
 
 Median and worst of 18 faults in the model, in ms. 1.7 ms per message is like separate machines.

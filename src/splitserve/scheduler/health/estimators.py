@@ -22,12 +22,34 @@ def classify_delay(delay_s: float, timeout_s: float, timeouts: Timeouts) -> Heal
 
 
 @dataclass(slots=True)
+class HoldDownBackoff:
+    """A hold-down time that grows with each relapse.
+
+    A worker shares it with its outgoing links, because its packet loss shows on any of them.
+    """
+
+    duration_s: float = MIN_HOLD_DOWN_S
+    _ends_at: float = -math.inf
+    _incident_started_at: float = -math.inf
+
+    def record_symptom(self, now: float, *, is_onset: bool) -> None:
+        # Symptoms that start close together are one incident.
+        if is_onset and now - self._incident_started_at >= MIN_HOLD_DOWN_S:
+            is_relapse = now - self._ends_at < FLAP_WINDOW_S
+            longer_s = min(HOLD_DOWN_GROWTH * self.duration_s, MAX_HOLD_DOWN_S)
+            self.duration_s = longer_s if is_relapse else MIN_HOLD_DOWN_S
+            self._incident_started_at = now
+        self._ends_at = now + self.duration_s
+
+
+@dataclass(slots=True)
 class HealthState:
     """A health that worsens at once, and recovers after a hold-down time without a symptom."""
 
     health: Health = Health.HEALTHY
     reason: str = ""
-    _hold_down_s: float = MIN_HOLD_DOWN_S
+    backoff: HoldDownBackoff = field(default_factory=HoldDownBackoff)
+    _has_symptom: bool = False
     _hold_down_ends_at: float = -math.inf
     _suspected_at: float = -math.inf
     is_transient: bool = False  # It is suspect for one brief symptom, which may be jitter.
@@ -38,17 +60,17 @@ class HealthState:
         if evidence > Health.HEALTHY:
             if previous == Health.HEALTHY:
                 is_flapping = now - self._hold_down_ends_at < FLAP_WINDOW_S
-                longer_s = min(HOLD_DOWN_GROWTH * self._hold_down_s, MAX_HOLD_DOWN_S)
-                self._hold_down_s = longer_s if is_flapping else MIN_HOLD_DOWN_S
                 self.is_transient, self._suspected_at = not is_flapping, now
             is_brief = now - self._suspected_at < MIN_HOLD_DOWN_S
             self.is_transient &= is_brief and evidence == Health.SUSPECT
             self.health, self.reason = evidence, reason
-            self._hold_down_ends_at = now + self._hold_down_s
+            self.backoff.record_symptom(now, is_onset=not self._has_symptom)
+            self._hold_down_ends_at = now + self.backoff.duration_s
         elif now < self._hold_down_ends_at:
             self.health = Health.SUSPECT
         else:
             self.health, self.reason, self.is_transient = Health.HEALTHY, "", False
+        self._has_symptom = evidence > Health.HEALTHY
         return self.health != previous
 
 

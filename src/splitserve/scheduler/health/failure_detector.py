@@ -274,6 +274,7 @@ class FailureDetector:
         sender, receiver = link
         if sender == receiver or not self._are_healthy(link):
             return  # The worker's fault explains the loss.
-        state = self._links.setdefault(link, LinkHealth(self._clock.now))
+        health_state = HealthState(backoff=self.get_health_state(sender).backoff)
+        state = self._links.setdefault(link, LinkHealth(self._clock.now, health_state=health_state))
         if state.is_confirmed:
             state.last_seen_at, state.is_confirmed = self._clock.now, False
