@@ -26,3 +26,8 @@ With `--eviction-timeout=3`, a spare joined a lost shard after 0.2 s and served 
 the migration delay of 1 s, and one empty worker recomputed all sessions that two other groups could have shared. The
 group test saw this only if its kills came after the takeover grace period, as on a loaded machine. A delay of 4 s
 before the kills reproduced it. `substitution_s` is now at least `migration_delay_s`. The default is unchanged.
+
+That minimum was wrong for a single group, whose sessions have no migration target. In the simulation, with an eviction
+timeout of 1 s, a worker without replicas was paused for 3 s. It was down after 2.2 s, and the spare had not joined when
+it resumed. Without another active group, `single_group_substitution_s` now applies, which has no such minimum. Prompt
+pacing was a wrong guess: after a kill, tokens resumed within 0.2 s of the spare's admission.

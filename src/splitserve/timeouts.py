@@ -110,7 +110,12 @@ class Timeouts:
 
         Sessions migrate first, so that the other groups share the recomputation of their KV.
         """
-        return max(self.eviction_s / 15, self.migration_delay_s)
+        return max(self.single_group_substitution_s, self.migration_delay_s)
+
+    @property
+    def single_group_substitution_s(self) -> float:
+        """Replaces `substitution_s` if there is no other active group to migrate sessions to."""
+        return self.eviction_s / 15
 
     @property
     def fallback_s(self) -> float:

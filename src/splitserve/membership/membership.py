@@ -378,12 +378,18 @@ class Membership:
         """Return whether one of the shards that it serves is down on all of its workers."""
 
         def is_down(other: GroupMember) -> bool:
-            return other.is_down_for(self._timeouts.substitution_s)
+            return other.is_down_for(self._get_substitution_timeout(member.slot.group))
 
         if self._clock.now <= TAKEOVER_GRACE_S or not is_down(member):
             return False
         holders = map(group.list_shard_members, member.assignment.served)
         return any(all(map(is_down, members)) for members in holders)
+
+    def _get_substitution_timeout(self, group_index: int) -> float:
+        modes = self.record.group_modes
+        if any(i != group_index and modes[i] == "active" for i in self.record.list_groups()):
+            return self._timeouts.substitution_s
+        return self._timeouts.single_group_substitution_s
 
     def _provision_worker(self, worker: Worker) -> None:
         """Give an idle worker the command for its role."""
