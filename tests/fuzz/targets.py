@@ -32,18 +32,17 @@ def create_example(type_info):
             return create_example(type_info.types[0])
         case inspect.LiteralType():
             return type_info.values[0]
+        case inspect.EnumType():
+            return next(iter(type_info.cls))
+        case inspect.BytesType() | inspect.ByteArrayType():
+            return bytes(type_info.min_length or 8)
         case inspect.TupleType():
             return list(map(create_example, type_info.item_types))
         case inspect.CollectionType():
             return [create_example(type_info.item_type)] * 2
         case inspect.DictType():
             return {create_example(type_info.key_type): create_example(type_info.value_type)}
-    scalars = {
-        inspect.StrType: "text",
-        inspect.BytesType: bytes(8),
-        inspect.ByteArrayType: bytes(8),
-        inspect.BoolType: True,
-    }
+    scalars = {inspect.StrType: "text", inspect.BoolType: True}
     return scalars.get(type(type_info), 1)
 
 
