@@ -1,15 +1,20 @@
 """KV from a lost history of the log, or from a defective worker, never yields a token."""
 
+from array import array
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
 from splitserve.placement.replication import Replication
+from splitserve.protocol.session import OpenSession, SessionRequest
 from splitserve.scheduler.kv import block_manager
-from splitserve.scheduler.kv.identity import GenerationCounter
+from splitserve.scheduler.kv.identity import CONTENT_DIGEST_SIZE, GenerationCounter
+from splitserve.tensor.sampling import SamplingParams
+from tests.simulation.client import SimulatedClient
 from tests.simulation.engine import ViolationError
 from tests.simulation.group import SimulatedGroup
-from tests.simulation.model import HashDevice
+from tests.simulation.model import HashDevice, generate_reference
 from tests.simulation.rollback import restart_worker, roll_back_log, run_log_rollbacks
 from tests.simulation.world import World
 
@@ -73,12 +78,60 @@ def test_late_checkpoint_with_repeated_generations_is_not_used(repeated_generati
     run_late_checkpoints()
 
 
-def test_late_checkpoint_fails_without_the_header_comparison(monkeypatch, repeated_generations):
+class FixedPromptClient(SimulatedClient):
+    def start_turn(self):
+        """Only `run_session` opens sessions."""
+
+    def run_session(self, session_id):
+        prompt = array("i", [1] * 60).tobytes()
+        self.request = SessionRequest(session_id, "tenant", prompt, SamplingParams(), 20, (), b"")
+        self._received = []
+        self._expected = generate_reference(self.request, self._world.shard_count)
+        self._send_command(OpenSession, self.request)
+        self._world.wait_until(lambda: not self.request, f"session {session_id} is stuck")
+
+
+def restart_with_conflicting_checkpoint(world, worker):
+    """Keep each block's index and generation, but change its content digest and its KV."""
+    headers = worker.core.replica.cache.table.headers
+    assert headers
+    for block, header in headers.items():
+        headers[block] = structs.replace(header, content_digest=bytes(CONTENT_DIGEST_SIZE))
+    worker.device.damage_kv()
+    world.kill_worker(worker.worker_id, downtime_s=0)  # Resets its connections.
+    restart_worker(world, worker, has_checkpoint=True)
+
+
+def run_conflicting_checkpoints(seed):
+    """Checkpoints of a lost history arrive after recovery, with the generations of a cached prefix.
+
+    Every worker restores one while no session runs, so every route has the conflicting KV.
+    """
+    world = World(seed, Replication.STREAM, copy_counts=(2,), group_counts=(1,))
+    world.wait_until_healthy()
+    client = FixedPromptClient(world, 0)
+    world.clients = [client]
+    client.run_session("caches-prefix")
+    world.wait_until_healthy()
+    for worker in world.workers[: world.placement.topology.slot_count]:
+        restart_with_conflicting_checkpoint(world, worker)
+    members = world.workers[: world.placement.topology.slot_count]
+    world.wait_until(lambda: all(w.core.replica for w in members), "a checkpoint is not restored")
+    world.wait_until_healthy()
+    client.run_session("reuses-prefix")
+    world.check_recovery()
+
+
+@pytest.mark.parametrize("seed", SCRIPTED_SEEDS)
+def test_late_checkpoint_with_conflicting_headers_is_not_used(seed):
+    run_conflicting_checkpoints(seed)
+
+
+@pytest.mark.parametrize("seed", SCRIPTED_SEEDS)
+def test_late_checkpoint_fails_without_the_header_comparison(monkeypatch, seed):
     monkeypatch.setattr(block_manager.BlockManager, "find_conflicts", lambda *_: set())
-    # A seed whose session only gets stuck must not end the search for a wrong token.
-    monkeypatch.setattr(World, "check_recovery", lambda _: None)
     with pytest.raises(ViolationError, match="P1: a token is wrong"):
-        run_late_checkpoints()
+        run_conflicting_checkpoints(seed)
 
 
 def run_takeover_after_defect(seed):
