@@ -59,7 +59,9 @@ A drop leaves a tombstone, and goes to all workers, since the KV may not have re
 - The first diagnosis of seed 37 was one generation on two block indexes. That case was unhandled too, but
   it was not the cause.
 - In 120 random seeds with offset 0, removing the check of late headers gave no wrong token, so that case
-  has a scripted schedule.
+  has a scripted schedule. Its negative control broke four times as schedules shifted, so the control now
+  constructs the conflict: every worker restores a checkpoint with the indices and generations of a cached
+  prefix, but with other digests and KV. Each seed must yield a wrong token without the check, and none with it.
 
 ## Limits
 
