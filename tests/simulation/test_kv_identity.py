@@ -14,12 +14,13 @@ from splitserve.tensor.sampling import SamplingParams
 from tests.simulation.client import SimulatedClient
 from tests.simulation.engine import ViolationError
 from tests.simulation.group import SimulatedGroup
-from tests.simulation.model import HashDevice, generate_reference
+from tests.simulation.model import BLOCK_SIZE, HashDevice, generate_reference
 from tests.simulation.rollback import restart_worker, roll_back_log, run_log_rollbacks
 from tests.simulation.world import World
 
 ROLLBACK_SEEDS = range(40)
 SCRIPTED_SEEDS = range(8)
+PROMPT_LENGTH = 60
 
 
 class MiscomputingDevice(HashDevice):
@@ -82,8 +83,11 @@ class FixedPromptClient(SimulatedClient):
     def start_turn(self):
         """Only `run_session` opens sessions."""
 
+    def _interrupt_randomly(self):
+        """A cancellation or a deletion would leave the prefix uncached."""
+
     def run_session(self, session_id):
-        prompt = array("i", [1] * 60).tobytes()
+        prompt = array("i", [1] * PROMPT_LENGTH).tobytes()
         self.request = SessionRequest(session_id, "tenant", prompt, SamplingParams(), 20, (), b"")
         self._received = []
         self._expected = generate_reference(self.request, self._world.shard_count)
@@ -91,10 +95,20 @@ class FixedPromptClient(SimulatedClient):
         self._world.wait_until(lambda: not self.request, f"session {session_id} is stuck")
 
 
+def has_prefix_on_all_members(world):
+    def has_prefix(worker):
+        if not worker.core.replica:
+            return False
+        table = worker.core.replica.cache.table
+        lengths = table.pages.valid_lengths[list(table.hosted_layers)]
+        return (lengths == BLOCK_SIZE).sum() >= PROMPT_LENGTH // BLOCK_SIZE
+
+    return all(map(has_prefix, world.workers[: world.placement.topology.slot_count]))
+
+
 def restart_with_conflicting_checkpoint(world, worker):
     """Keep each block's index and generation, but change its content digest and its KV."""
     headers = worker.core.replica.cache.table.headers
-    assert headers
     for block, header in headers.items():
         headers[block] = structs.replace(header, content_digest=bytes(CONTENT_DIGEST_SIZE))
     worker.device.damage_kv()
@@ -112,7 +126,7 @@ def run_conflicting_checkpoints(seed):
     client = FixedPromptClient(world, 0)
     world.clients = [client]
     client.run_session("caches-prefix")
-    world.wait_until_healthy()
+    world.wait_until(lambda: has_prefix_on_all_members(world), "the prefix is not replicated")
     for worker in world.workers[: world.placement.topology.slot_count]:
         restart_with_conflicting_checkpoint(world, worker)
     members = world.workers[: world.placement.topology.slot_count]
