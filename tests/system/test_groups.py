@@ -1,5 +1,6 @@
 """Three replica groups: faults of their workers and processes, and groups that drain and join."""
 
+import itertools
 import signal
 
 import psutil
@@ -7,6 +8,8 @@ import pytest
 
 from tests.system.harness import open_cluster, run_command, wait_until
 from tests.system.streams import create_body, run_load
+
+UNUSED_SEEDS = itertools.count(1000)
 
 
 @pytest.fixture(scope="module")
@@ -20,6 +23,18 @@ def cluster(shared_cluster, tmp_path_factory):
 
 def list_session_counts(status):
     return [group["session_count"] for group in status["groups"]]
+
+
+def start_even_load(cluster, load):
+    """Start two sessions on each group, with new prompts, so that prefix affinity has no effect."""
+    cluster.wait_for_status(lambda s: list_session_counts(s) == [0, 0, 0], "no session runs")
+    for _ in range(2):
+        for seed in itertools.islice(UNUSED_SEEDS, 3):
+            load.start_stream(create_body(seed))
+        load.wait_for_progress()  # A pending prefill would count as load.
+    for stream in load.streams:
+        stream.exclude_prefill()
+    cluster.wait_for_status(lambda s: list_session_counts(s) == [2, 2, 2], "an even load")
 
 
 def find_processes(cluster, name):
@@ -66,9 +81,9 @@ def test_groups_share_their_spares(cluster):
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
 def test_failed_scheduler_restarts_alone_and_keeps_its_sessions(cluster, signal_number):
     status = cluster.wait_for_state("healthy")
-    with run_load(cluster) as load:
+    with run_load(cluster, stream_count=0) as load:
+        start_even_load(cluster, load)
         _, children = find_processes(cluster, status["coordinator"])
-        cluster.wait_for_status(lambda s: list_session_counts(s) == [2, 2, 2], "an even load")
         hit_count = cluster.get_counter("prefix_cache_hits")
         children[0].send_signal(signal_number)
         wait_until(lambda: has_exited(children[0]), "the failed scheduler has exited")
