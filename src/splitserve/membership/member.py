@@ -106,7 +106,8 @@ class GroupMember:
         """Update `alive_at` and `stalled_s` from the scheduler's latest report."""
         now = self._clock.now
         elapsed_s, self._observed_at = now - self._observed_at, now
-        is_down = status.health == Health.DOWN
+        # A reconnection resets `health`, but `state` stays "down" until the worker answers.
+        is_down = status.health == Health.DOWN or status.state == "down"
         if not (is_down or self._was_refused) or self.worker.record.join_epoch > committed_epoch:
             self.alive_at = now
         if status.is_serving and status.health == Health.HEALTHY:

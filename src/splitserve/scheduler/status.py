@@ -99,7 +99,8 @@ class StatusBuilder:
             return status
         has_inventory = self.replicas.has_inventory(worker_id)
         if self.workers.is_connected(worker_id):
-            status.state, status.detail = self._describe_state(worker_id, replicas)
+            if not reason:  # A hung worker also accepts connections.
+                status.state, status.detail = self._describe_state(worker_id, replicas)
             status.is_reachable = self.detector.is_reachable(worker_id, has_inventory=has_inventory)
         status.lag_tokens = max(replica.lag_tokens for replica in replicas)
         is_live = has_inventory and status.health < Health.DOWN

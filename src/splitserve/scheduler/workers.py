@@ -42,7 +42,7 @@ class WorkerTable:
 
     def __init__(self, effects: list[Effect]) -> None:
         self.epoch = 0  # Committed, and no older than any member's `join_epoch`.
-        self.disconnection_reasons: dict[int, str] = {}
+        self.disconnection_reasons: dict[int, str] = {}  # Kept until the worker answers again.
         self.statistics: dict[int, WorkerStatistics] = {}
         self._effects = effects
         self._write_meters: dict[int, RateMeter] = {}
@@ -115,7 +115,6 @@ class WorkerTable:
     def record_connection(self, worker_id: int) -> None:
         member = self._members[worker_id]
         self._connected_ids[worker_id] = None
-        self.disconnection_reasons.pop(worker_id, None)
         self.statistics[worker_id] = WorkerStatistics(member.name)
         self._write_meters[worker_id] = RateMeter()
         self.send_message(worker_id, member.configuration)
@@ -125,6 +124,7 @@ class WorkerTable:
         self.disconnection_reasons[worker_id] = reason
 
     def record_report(self, worker_id: int, report: Report, now: float) -> None:
+        self.disconnection_reasons.pop(worker_id, None)
         self.statistics[worker_id] = WorkerStatistics(
             self.get_name(worker_id),
             report.step_count,
