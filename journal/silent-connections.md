@@ -23,3 +23,12 @@ It equals the TCP timeout, so a silent peer is handled like a partition.
 
 Two options were rejected without being built. Detecting a partial record needs a Python hook in every TLS read.
 Heartbeats on all connections would also cover the remaining ones, but add traffic between every pair of workers.
+
+## Reconnections postponed evictions
+
+A system test then waited 60 s in vain for the eviction of a worker that answered `Hello` but no poll. Its log showed a
+cycle of 4.6 s: healthy for 2 s after each reconnection, then down for 2.5 s, less than the eviction timeout of 3 s.
+
+The scheduler now reports the state `down` from a disconnection until the next report, and membership counts all of
+that time. Keeping the health at `DOWN` as well was rejected without being built: before its inventory arrives, a
+returning worker appears to have no exclusive KV, so it could be evicted just as that KV becomes available.
