@@ -6,11 +6,18 @@ import pytest
 
 from splitserve.placement.replication import Replication
 from splitserve.placement.topology import ReplicaId, Slot
-from splitserve.protocol.scheduler import RemoveMember, RenewLease, StopSequence
+from splitserve.protocol.scheduler import RemoveMember, RenewLease, StartSequence, StopSequence
 from splitserve.protocol.validation import InvalidMessageError
 from splitserve.protocol.worker import ChainedStep, RejectionCode, Scrub, StepRejected
 from splitserve.scheduler.interface import WorkerDisconnected
-from tests.scheduler.harness import BLOCK_COUNT, BLOCK_SIZE, SchedulerHarness, get_first_position
+from tests.scheduler.harness import (
+    BLOCK_COUNT,
+    BLOCK_SIZE,
+    TAGS,
+    SchedulerHarness,
+    create_request,
+    get_first_position,
+)
 
 
 @pytest.fixture
@@ -175,3 +182,19 @@ def test_kv_of_a_fenced_worker_is_no_cache_hit(is_fenced, expected_count):
     harness.send_command(RemoveMember(0, is_fenced))
     assignment_id = harness.start_sequence([1, 2, 3, 4])
     assert harness.cached_counts[assignment_id] == expected_count
+
+
+@pytest.mark.parametrize(
+    ("first_outputs", "second_outputs", "is_waiting"),
+    [([], [], True), ([7], [], True), ([7], [7], True), ([], [7], False)],
+)
+def test_interrupted_answer_does_not_wait_for_a_prompt_with_its_prefix(
+    harness, first_outputs, second_outputs, is_waiting
+):
+    request = create_request([1] * 5 * BLOCK_SIZE + [2], max_tokens=10)
+    for assignment_id, outputs in enumerate((first_outputs, second_outputs), start=1):
+        harness.send_command(StartSequence(assignment_id, next(TAGS), request, outputs))
+    first, second = harness.core.cursors.list_cursors()
+    assert first.sequence.blocks[0] is second.sequence.blocks[0]
+    assert (second.prefill_owner is first) == is_waiting
+    assert (second.scheduled_count == 0) == is_waiting

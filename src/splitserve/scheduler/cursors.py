@@ -266,6 +266,8 @@ class CursorTable:
                 and cursor.first_position // block_size <= depth
                 and cursor.sequence is not sequence
                 and cursor.sequence.blocks[depth : depth + 1] == [block]
+                # A prompt is paced, so an interrupted answer must not wait for one.
+                and (cursor.sequence.output_count or not sequence.output_count)
                 # Mirrored sequences could otherwise wait for each other.
                 and not self._has_waiter(cursor.sequence)
             ):
