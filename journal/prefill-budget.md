@@ -61,3 +61,28 @@ round trips. The sessions keep 0.6 rather than 0.5, and the long prompt pays for
 With a minimum of one row, the replica group test measured a stall of 12.6 s, in which a prompt of 300 tokens joins
 three answers. The minimum is now four rows, and the test passes. The cost is that a few sequences on a compute-bound
 device can fall below their share. The figures above were measured with a minimum of one row.
+
+## The fixed cost of a step
+
+The minimum window only reduced a symptom. A trace of the `demo` profile on one shard showed the cause: a step without
+decode rows doubled the token time from 44 ms to 88 ms, whether it had 4 rows or 27. That excess of 1.0 is above the
+target of 0.8 at every size, so the window shrank to its minimum, and the answers gained almost nothing. It happened
+only once the token time estimate had converged, which made it intermittent. The first guesses, a silent connection
+and a paced recomputation, were wrong: the stall was the time to the first token of a new prompt.
+
+Steps without decode rows now get half of the target excess. Beyond that, prompt rows only join decode steps. These
+figures are in virtual time, for a prompt of 300 tokens (1,000 on six stages) beside two answers.
+
+| Device, stages, depth, share | First token before, s | After, s | Share before | After |
+|---|--:|--:|--:|--:|
+| memory-bound, 1, 2, 0.5, minimum of one row | 12.27 | 0.77 | 0.67 | 0.98 |
+| memory-bound, 1, 2, 0.5 | 6.52 | 0.77 | 0.52 | 0.98 |
+| memory-bound, 2, 4, 0.5 | 6.58 | 0.69 | 0.54 | 0.98 |
+| memory-bound, 2, default, 0.75 | 6.63 | 0.65 | 0.70 | 0.95 |
+| cpu, 2, default, 0.5 | 3.73 | 2.22 | 0.59 | 0.60 |
+| cpu, 6, default, 0.5 | 3.41 | 3.41 | 0.61 | 0.61 |
+| cpu, 6, default, 0.75 | 7.90 | 6.24 | 0.81 | 0.81 |
+
+Reading the code showed one way in which pacing did delay a recomputation: an interrupted answer waited for a new
+prompt that was computing their shared prefix. Such an answer now computes the prefix itself. Exempting that prompt
+from pacing was rejected, because the answer would still wait for all of it, and not only for the shared blocks.

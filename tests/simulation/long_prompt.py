@@ -15,6 +15,7 @@ DEVICES = {
     "roverlake": StepTime(0.225, 0.004, 0.002),
     "cpu": StepTime(0.42, 0.07, 0.08),  # 23 tokens/s alone, and 2.8 behind steps of 32 rows.
     "compute-bound": StepTime(0.1, 0.9, 0.5),
+    "memory-bound": StepTime(0.54, 0.0006, 0.0003),  # The step time of the `demo` profile.
 }
 CONTEXT_LENGTH = 8192
 PROMPT_TIMEOUT_S = 600
@@ -69,9 +70,10 @@ def _submit_run(worker, step_time, graphs, batch):
     worker.call_later(delay_s, worker.handle_run_result, RunResult(outputs, duration_s))
 
 
-def start_decoding(device, session_count, seed=1, **settings):
+def start_decoding(device, session_count, seed=1, layer_counts=LAYER_COUNTS, **settings):
     """Return a world with `session_count` decoding sessions, its users, and their token rate."""
-    world = RoverlakeWorld(seed, LOCAL_OVERHEAD_S, Settings(has_credentials=True, **settings))
+    world_settings = Settings(has_credentials=True, **settings)
+    world = RoverlakeWorld(seed, LOCAL_OVERHEAD_S, world_settings, layer_counts=layer_counts)
     set_step_time(world, DEVICES[device])
     users = PromptUsers(world, session_count=0)
     world.clients = [users]

@@ -209,13 +209,15 @@ class Users(Process):
 
 
 class RoverlakeWorld(World):
-    def __init__(self, seed, overhead_s, settings, group_count=1):
+    def __init__(self, seed, overhead_s, settings, group_count=1, layer_counts=LAYER_COUNTS):
         self.rng, self.engine, self.settings = random.Random(seed), Engine(), settings
         self.network = CappedNetwork(self.engine, self.rng, overhead_s)
-        layer_ranges = tuple(itertools.pairwise([0, *itertools.accumulate(LAYER_COUNTS)]))
-        topology = Topology(6, 2, group_count, 8192)
+        layer_ranges = tuple(itertools.pairwise([0, *itertools.accumulate(layer_counts)]))
+        shard_count = len(layer_counts)
+        shard_sizes = (ShardSize(1, 0),) * shard_count
+        topology = Topology(shard_count, 2, group_count, 8192)
         self.placement = Placement(
-            topology, layer_ranges, (1,) * 6, BLOCK_COUNT, shard_sizes=(ShardSize(1, 0),) * 6
+            topology, layer_ranges, (1,) * shard_count, BLOCK_COUNT, shard_sizes=shard_sizes
         )
         self.workers = [TimedWorker(self, worker_id) for worker_id in range(topology.slot_count)]
         self.start_coordinators()

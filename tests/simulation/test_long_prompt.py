@@ -36,3 +36,22 @@ def test_prompt_does_not_starve_when_the_devices_become_slower():
     set_step_time(world, StepTime(*(2.5 * value for value in DEVICES["roverlake"])))
     users.wait_for_first_tokens()
     assert users.first_token_delays[-1] < 15  # One row per token time would take three minutes.
+
+
+@pytest.mark.parametrize(
+    ("layer_counts", "pipeline_depth", "min_decode_share"),
+    [((80,), 2, 0.5), ((40, 40), 4, 0.5), ((40, 40), None, 0.75)],
+)
+def test_fixed_cost_of_a_step_does_not_shrink_the_window(
+    layer_counts, pipeline_depth, min_decode_share
+):
+    figures = measure_prompt(
+        "memory-bound",
+        session_count=2,
+        prompt_length=300,
+        layer_counts=layer_counts,
+        pipeline_depth=pipeline_depth,
+        min_decode_share=min_decode_share,
+    )
+    assert figures.first_token_s < 1.5  # Ten full steps take 0.45 s.
+    assert figures.rate_share >= min_decode_share

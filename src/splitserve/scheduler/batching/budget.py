@@ -13,6 +13,7 @@ MAX_MIXED_STEP_ROWS = 32
 MAX_PREFILL_STEP_ROWS = 64  # While no sequence decodes.
 MIN_DRAIN_BACKLOG = 4  # In windows.
 TARGET_FRACTION = 0.8  # Of the permitted extra time. The rest absorbs a window's oscillation.
+EXTRA_STEP_FRACTION = 0.5  # Of the target excess, for the fixed cost of steps without decode rows.
 
 
 class StepBudget:
@@ -55,8 +56,7 @@ class StepBudget:
         has_decode_rows = step.prefill_row_count < step.row_count
         if not (self._min_share and has_decode_rows and pipeline in self._windows):
             return
-        # Up to one sequence per stage, none waits for another.
-        load = max(pipeline.decode_count, self._stage_count)
+        load = self._get_load(pipeline)
         window = self._windows[pipeline]
         window.record_decode_step(step.sent_at, load, step.concurrent_prefill_rows)
         self._latest_size = window.confirmed_size
@@ -70,21 +70,37 @@ class StepBudget:
             if other.cursor_count and not worker_ids.isdisjoint(other.worker_ids)
         ]
 
-    def _count_route_rows(self, pipeline: Pipeline) -> int:
+    def _list_route_steps(self, pipeline: Pipeline) -> list[ScheduledStep]:
         steps = self._steps.get_route_steps(pipeline.route)
         # A step that is scheduled ahead finishes before the next new one starts.
-        return sum(
-            step.prefill_row_count for step in steps if step.state is not StepState.SCHEDULED_AHEAD
-        )
+        return [step for step in steps if step.state is not StepState.SCHEDULED_AHEAD]
+
+    def _count_route_rows(self, pipeline: Pipeline) -> int:
+        return sum(step.prefill_row_count for step in self._list_route_steps(pipeline))
+
+    def _compute_step_limit(self, decoding: Pipeline) -> int:
+        """Return the count of steps in flight at which prompt rows may only join decode steps.
+
+        Once every stage is busy, each further step delays `decoding` by a device's fixed cost.
+        A smaller window does not reduce that delay, so the window would shrink to its minimum.
+        """
+        return int(self._get_load(decoding) * (1 + EXTRA_STEP_FRACTION * self._target_excess))
+
+    def _get_load(self, pipeline: Pipeline) -> int:
+        # Up to one sequence per stage, none waits for another.
+        return max(pipeline.decode_count, self._stage_count)
 
     def _count_free_rows(self, decoding: Pipeline, prefilling: Pipeline) -> int:
         """Return the rows that the window of `decoding` permits in a new step of `prefilling`."""
+        step_limit = self._compute_step_limit(decoding)
+        if not prefilling.has_decode_rows and len(self._list_route_steps(prefilling)) >= step_limit:
+            return 0
         window = self._windows[decoding]
         route_count = sum(other.has_prefill_rows for other in self._list_overlapping(decoding))
         # Prompts that outnumber the answers get more rows, or one answer would throttle them all.
         weight = max(decoding.cursor_count / decoding.decode_count - 1, 1)
         size = max(int(weight * window.size / route_count), 1)
-        even_share = max(size // prefilling.max_step_count, 1)
+        even_share = max(size // min(prefilling.max_step_count, step_limit), 1)
         # The pause is needless if the window is not the limit, or the backlog ends soon.
         if (
             window.is_draining

@@ -97,6 +97,10 @@ class Pipeline:
         return bool(self._decode_queue or self._prefill_queue or self._isolated_queue)
 
     @property
+    def has_decode_rows(self) -> bool:
+        return bool(self._decode_queue)
+
+    @property
     def has_prefill_rows(self) -> bool:
         return bool(self._prefill_queue)
 
