@@ -3,8 +3,9 @@
 The [earlier checks](separate-machines.md) predate rings, the quorum journal and the hot standby. This one
 covers them together, on machines that share all roles, so that one fault hits several roles.
 
-**None of 2,946,140 tokens was wrong, repeated, skipped or lost. The worst stall after a fault of one
-machine was 3.9 s. Damage on one worker's disk followed by its neighbour's failure stalled sessions for 16.9 s.**
+**In four runs with faults, none of 6,291,638 tokens was wrong, repeated, skipped or lost. The worst stall after a
+fault of one machine was 4.2 s. Damage on one worker's disk followed by its neighbour's failure stalled sessions for
+16.9 s, and for 2.3 s [after the fixes](#repetition-after-the-fixes), which repaired the damage in between.**
 
 ## Method
 
@@ -73,10 +74,65 @@ regex packages, which these requests do not use, and the admission probe waited 
 | Observation | Outcome |
 |---|---|
 | Jitter made healthy workers suspect every few seconds, and moved layers away and back | Fixed. The second run stayed `healthy` in its 14 s before the first fault |
-| After the power loss of all, workers with 687 MB of memory read up to 940 MB, in 12 s | Fixed: at most 629 MB, in 8.3 s |
+| After the power loss of all, workers with 687 MB of memory read up to 940 MB, in 12 s | At most 629 MB in 8.3 s at bfc3a22, but 842 MB in 10.8 s at 807faa8, so still open |
 | Torn writes of a power loss were reported as disk damage | Changed before the second run |
-| A damaged lease file made a worker refuse its own cluster for 15 s | The file now has a checksum. Not run again |
-| Damaged backups were found only when read: the state was `healthy` between such findings | Open at bfc3a22. Resending the damaged weights caused the 16.9 s stall |
-| Of 200 simultaneous new contexts, the last got its first token after 603 s while the others decoded | Open. P3 excludes prefill. Without decoding, all took about 170 s |
+| A damaged lease file made a worker refuse its own cluster for 15 s | Fixed by a checksum. At 807faa8, a worker with damaged files accepted the coordinator after 0.2 s |
+| Damaged backups were found only when read: the state was `healthy` between such findings | Resending the damaged weights caused the 16.9 s stall. Fixed; see below |
+| Of 200 simultaneous new contexts, the last got its first token after 603 s while the others decoded | P3 excludes prefill. Without decoding, all took about 170 s. See below |
 
 Not checked: garbled frames, six or twelve workers, and the 200 ms goal, which applies to pairs.
+
+## Repetition after the fixes
+
+The method was the same. All contexts were prefilled before the first fault.
+
+| Fault | cc08d00 | 807faa8 |
+|---|--:|--:|
+| Power loss of 0 | 2.97 | |
+| Power loss of 0, with all clocks wrong | 3.18 | 2.97 |
+| Silent power loss of 1, the active coordinator | 2.58 | 2.46 |
+| Power loss of 2 (at 807faa8, for 2 s and with 50 flipped bits in each file) | 2.18 | 2.04 |
+| Power loss of 3, the active coordinator | 2.50 | 2.50 |
+| Silent power loss of 4 | 2.25 | 2.08 |
+| Power loss of 5 | 2.95 | 3.15 |
+| Silent power loss of 6 | 2.36 | |
+| Pause of the active coordinator's machine | | 2.48 |
+| 5% packet loss on 0, 15 s | 0.91 | |
+| 20% packet loss on the active coordinator's machine, 15 s | 2.97 | 4.20 |
+| Clocks wrong by -10 h to +14 h | 0.66 | 0.33 |
+| 50 flipped bits in each file of 2 | 0.86 | |
+| 20 flipped bits in each file of 5 | | 0.65 |
+| Power loss of 6 for 20 s, 55 s after those flips | | 2.29 |
+| Power loss of all, 4 s (beyond the redundancy) | | 30.6 |
+| Tokens checked | 1,665,837 | 1,679,661 |
+| Sessions read again | 4,918 | 5,237 |
+
+No request was refused, so these runs did not exercise P5's error codes. The state was `healthy` 23 to 28 s after
+the start of each 5 s power loss.
+
+Flipped bits on a running machine made the state `degraded` within 4 s, and it was `healthy` again after 32 and 34 s.
+One poll read `healthy` between the log node's repair and the worker's first finding. `healthy` does not mean that
+every file is intact: worker 5 found more damaged weights after the power loss of all. The likely cause is that the
+disk's copy of a layer in memory is verified only after its eviction.
+
+### A burst of 200 long prompts
+
+All clients sent their first request at once, and each sent a follow-up when its answer ended. A follow-up shares
+all but 30 prompt tokens with the first request. The figures cover the requests sent before the last context got its
+first token. The first column includes faults. The second is from a separate ring with 5 cores per machine, whose
+920,353 tokens also equalled the reference.
+
+| | e74a368 | cc08d00 | 807faa8 |
+|---|--:|--:|--:|
+| First token of a new context, median / worst, s | 131 / 603 | 127 / 262 | 125 / 274 |
+| First token of a follow-up, median / worst, s | 0.2 / 116 | 119 / 244 | 133 / 256 |
+| First token of a 34-token probe, median / worst, s | 0.1 / 33 | 0.1 / 0.6 | 0.1 / 0.8 |
+| Follow-ups sent | 1,841 | 184 | 185 |
+
+The drop from 603 s is not evidence of a faster prefill, because the later runs decoded far less meanwhile: **nearly
+every follow-up waits until the burst ends. This is open.** It first looked like a regression, but the early follow-ups
+at e74a368 waited too, and were all released together after 133 s.
+
+The prefill queue's priority is the arrival time plus `PREFILL_AGING_S` (2 ms) per pending token. A request therefore
+passes a prompt of 7,000 tokens only if it arrives within 14 s of it, which matches the records. The probes repeat one
+cached prompt, which probably leaves so few rows that they bypass the queue. A new short prompt was not tried.
