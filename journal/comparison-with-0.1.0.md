@@ -1,0 +1,42 @@
+# Comparisons with 0.1.0
+
+The restructuring, the quorum journal, the hot standby, layer ranges and on-demand KV all touch the token path.
+Each comparison alternates 8f45e9d and a later commit three times on a 32-vCPU virtual machine, with 200 sessions on
+`roverlake`. Every token was checked, and none was wrong. [package-structure.md](package-structure.md) has the
+first, at 81eb542, which showed no loss.
+
+## Short contexts, at fdf4818
+
+Prompts have 200 to 400 tokens, and a run takes 42 s.
+
+| Stall, ms | 8f45e9d | fdf4818 |
+|---|---|---|
+| Worker frozen | 140, 119, 130 | 124, 113, 158 |
+| Worker killed | 104, 93, 141 | 212, 149, 114 |
+| Log node frozen | 669, 667, 688 | 93, 75, 106 |
+| Coordinator restarted | 1,071, 1,008, 995 | 212, 219, 216 |
+
+The median rate was equal, but only because shorter stalls hid a healthy rate that was 5% lower. See
+[rate-regression.md](rate-regression.md).
+
+## Full contexts, at 7bc0cb9
+
+Short prompts save four minutes of preloading per run. Assuming that they also stand for full contexts was a
+mistake: the first comparison with 7,000 tokens, over 110 s and five worker faults, showed a regression.
+
+| | 8f45e9d | 7bc0cb9 |
+|---|---|---|
+| Median tokens/s | 22.9, 23.3, 23.3 | 22.7, 22.1, 22.8 |
+| Worst stall, ms | 149, 167, 173 | 319, 317, 411 |
+| p99 gap, ms | 68, 68, 69 | 87, 98, 88 |
+| Follow-up's first token at p95, ms | 223, 217, 226 | 279, 259, 246 |
+| CPU time, s | 8,036, 7,815, 7,463 | 7,454, 7,522, 7,362 |
+
+Every gap above 200 ms came after the 55th second, and with different faults. A run with faults of the other roles
+also had its unexpected gaps late.
+
+## Six workers, at 807faa8
+
+Stalls were 2.9 to 3.5 s, as the model's 3.4 s predicted. The rate was not: the median was 13.4 tokens/s, and 14.3
+in the one interval without a failure, against the model's 20 to 21. The cause has not been traced. Seven separate
+machines without a link cap reached 19.5, so the capped links and their emulation are the first suspects.
