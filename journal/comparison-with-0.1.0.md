@@ -35,6 +35,21 @@ mistake: the first comparison with 7,000 tokens, over 110 s and five worker faul
 Every gap above 200 ms came after the 55th second, and with different faults. A run with faults of the other roles
 also had its unexpected gaps late.
 
+One more run, at 807faa8 on another host, logged each slow garbage collection, core event and log commit. It had
+19.5 tokens/s, and stalls of 180, 164, 177, 309 and 253 ms. Without a run of 8f45e9d on that host, the lower rate may
+be due to the host, the instrumentation or the later commits.
+
+| Guess | Observation under load |
+|---|---|
+| Garbage collection | At most 33 ms in a node, and 48 ms in the launcher |
+| A slow event in the scheduler or the coordinator | At most 28 ms |
+| The disk tier saves many chains once the pool is full | It saved two |
+| Workers return late after a fault | Each had caught up within 3 s |
+| The log's syncs wait for the workers' writes, since all nodes share one disk | 51 syncs took 25 to 151 ms within three seconds, at the start of the interval with the 309 ms stall |
+
+Only the last guess survives, and it does not explain the stall of 253 ms or the rate. The next experiment is to give
+the log nodes their own disk.
+
 ## Six workers, at 807faa8
 
 Stalls were 2.9 to 3.5 s, as the model's 3.4 s predicted. The rate was not: the median was 13.4 tokens/s, and 14.3
