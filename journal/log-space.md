@@ -25,6 +25,10 @@ The alternatives below were rejected by reasoning, not measured.
 Log nodes have a quota of 10 GiB instead of 8, so that 80% of it is the former size, and a log that 0.1.0
 filled is writable after the upgrade.
 
+The measurement must not exceed the estimate by much, since it arrives up to 1.5 s after a burst was admitted.
+A journal node at first reported all used pages, which include its last 15 s of entries, so new prompts counted
+twice. With a quota of 8 MiB, one key's 4.1 MB then made the log refuse every key. A node now reports only its rows.
+
 ## The alarm
 
 Every coordinator, elected or not, compacts, defragments and clears the alarm. My first version compacted

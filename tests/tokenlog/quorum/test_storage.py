@@ -7,13 +7,19 @@ from collections import Counter
 
 import pytest
 
+from splitserve.tokenlog.catalog import Catalog
+from splitserve.tokenlog.keys import KeySpace
 from splitserve.tokenlog.quorum import blobs
 from splitserve.tokenlog.quorum.directory import PAGE_SIZE, LogFiles, NodeDirectory
 from splitserve.tokenlog.quorum.integrity import DamageError, classify_errors
 from splitserve.tokenlog.quorum.maintenance import Maintenance
 from splitserve.tokenlog.quorum.state import Entry, Proposal, Term
+from splitserve.tokenlog.records import LeaderRecord
+from splitserve.tokenlog.space import MAX_TENANT_TO_FREE_RATIO, StoreUsage
 from splitserve.tokenlog.store import DeleteRange, Put
+from splitserve.tokenlog.writer import LogWriter
 from tests.helpers import flip_bit
+from tests.tokenlog.harness import create_entry
 
 KEYS = [b"/splitserve/test/session/%016x/header" % index for index in range(120)]
 
@@ -116,3 +122,20 @@ def test_deleted_values_and_their_cipher_keys_leave_all_files_within_a_minute(fi
     assert not re.findall(rb"<\d{6}>", stored)
     assert len(re.findall(rb"\[\d{14}\]", stored)) == len(content)
     assert {item.key: item.value[:8] for item in database.rows.scan_items(b"", None)} == content
+
+
+@pytest.mark.parametrize("prompt_length", [10, 700, 8000])
+def test_measured_usage_of_a_burst_leaves_space_for_another_tenant(files, prompt_length):
+    """A tenant fills its share by the ledger's estimate, before the measurement arrives."""
+    database, catalog = files.open_database(), Catalog(3600)
+    empty_bytes, _ = database.measure_space()
+    writer = LogWriter(KeySpace("test"), LeaderRecord("id", "node", 0, 1, 0), catalog)
+    writer.finish_recovery()
+    writer.enqueue_entries([create_entry(tag, prompt_length) for tag in range(100)])
+    while (batch := writer.build_batch(0, lambda _: True)).operations:
+        commit_operations(database, batch.operations)
+        writer.complete_batch(batch)
+    used_bytes, _ = database.measure_space()
+    estimated_bytes = catalog.space.get_used_bytes(StoreUsage(0, 1))
+    free_bytes = estimated_bytes / MAX_TENANT_TO_FREE_RATIO
+    assert estimated_bytes / 2 < used_bytes - empty_bytes < estimated_bytes + free_bytes / 2

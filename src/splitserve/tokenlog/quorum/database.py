@@ -100,12 +100,21 @@ class Database:
         self.connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
 
     def measure_space(self) -> tuple[int, int]:
-        """Return the file's used bytes and its reusable bytes."""
+        """Return the bytes that the rows use, and the other bytes of the file.
+
+        Entries repeat the rows' values for some seconds. If they counted as used, one tenant's
+        burst would count twice, and leave no space for the other tenants.
+        """
         page_size, page_count, free_page_count = (
             self.connection.execute(f"PRAGMA {name}").fetchone()[0]
             for name in ("page_size", "page_count", "freelist_count")
         )
-        return (page_count - free_page_count) * page_size, free_page_count * page_size
+        (entry_bytes,) = self.connection.execute(
+            "SELECT total(length(ciphertext)) + (SELECT total(length(body)) FROM state) "
+            "FROM entries JOIN blobs ON id = blob_id"
+        ).fetchone()
+        reusable_bytes = free_page_count * page_size + int(entry_bytes)
+        return page_count * page_size - reusable_bytes, reusable_bytes
 
     def _commit_state(self) -> None:
         content = self.state, self.rows.digest
