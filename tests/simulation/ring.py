@@ -133,7 +133,7 @@ class RingWorld(World):
         return self.leader.core.get_status()
 
     def get_mover(self):
-        return self.list_groups()[0].ring.mover
+        return self.list_groups()[0].routing.mover
 
     def take_max_gap(self):
         gap_s = max(client.max_gap_s for client in self.clients)

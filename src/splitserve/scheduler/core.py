@@ -29,8 +29,10 @@ from splitserve.scheduler.health.progress import ProgressMonitor
 from splitserve.scheduler.kv.manager import KvManager
 from splitserve.scheduler.kv.recovery import BlockRecovery
 from splitserve.scheduler.kv.repair import KvRepair
+from splitserve.scheduler.lanes import LaneController
 from splitserve.scheduler.replicas import ReplicaTable
 from splitserve.scheduler.ring.controller import RingController
+from splitserve.scheduler.routing import RouteController
 from splitserve.scheduler.scheduler import Scheduler
 from splitserve.scheduler.sequence import Sequence
 from splitserve.scheduler.status import StatusBuilder
@@ -96,20 +98,8 @@ class SchedulerCore:
         self._loader = ChainLoader(self.kv.blocks, inventory, self._tier)
         self._tier_timer = IntervalTimer(clock, TIER_INTERVAL_S)
         self._isolation = IsolationTable()
-        self.ring = (
-            RingController(
-                placement,
-                self.workers,
-                self.replicas,
-                self.detector,
-                self.degradation,
-                inventory,
-                clock,
-            )
-            if topology.ring
-            else None
-        )
-        router = self.ring.router if self.ring else self.replicas.build_router()
+        self.routing = self._create_route_controller()
+        router = self.routing.build_initial_router()
         self.cursors = CursorTable(
             clock, policy, router, inventory, self._isolation, self.steps, self.counters
         )
@@ -138,7 +128,7 @@ class SchedulerCore:
             policy, placement.layer_ranges, inventory, self.kv.blocks, self.replicas, self.cursors
         )
         self._status = StatusBuilder(
-            self.workers, self.detector, self.degradation, self.replicas, self.cursors, self.ring
+            self.workers, self.detector, self.degradation, self.replicas, self.cursors, self.routing
         )
 
     def handle_event(self, event: events.Event, monotonic_s: float) -> list[events.Effect]:
@@ -173,6 +163,20 @@ class SchedulerCore:
     def _has_lease(self) -> bool:
         return self._clock.now < self._lease_end
 
+    def _create_route_controller(self) -> RouteController:
+        topology = self._placement.topology
+        if topology.ring is None:
+            return LaneController(topology, self.replicas, self.detector, self.degradation)
+        return RingController(
+            self._placement,
+            self.workers,
+            self.replicas,
+            self.detector,
+            self.degradation,
+            self._recovery.inventory,
+            self._clock,
+        )
+
     def _schedule_work(self) -> None:
         self.kv.flush_block_changes()  # Steps may depend on them.
         if self._has_lease:
@@ -191,18 +195,21 @@ class SchedulerCore:
         self.detector.handle_tick()
         self._update_health()
         self._monitor_progress()
-        self._probe_lanes()
+        for route in self.routing.take_probe_routes(self.cursors.router):
+            self._probes.request_probe(route, shares_block=True)
         if self._tier_timer.restart_if_due():
             self._advance_tier()
+        is_scan_due = not self.kv.is_recovering and self._scan_timer.restart_if_due()
         if self.kv.is_recovering:
             self._try_finish_recovery()
-        elif self._scan_timer.restart_if_due():
+        if is_scan_due:
             self.cursors.resume_waiters()
             self._effects += self._repair.scan_replicas()
             self._update_degradations()
-            if self.ring:
-                self.ring.record_replica_change()
-        self._advance_ring()
+        if router := self.routing.handle_tick(
+            self.cursors.list_active_routes, has_new_lag=is_scan_due
+        ):
+            self.cursors.set_router(router, reroute_delay_s=0.0)
         self._schedule_work()
         if output := self.assignments.take_output_if_due(self.kv.blocks.available_count):
             self._send_to_coordinator(output)
@@ -236,9 +243,9 @@ class SchedulerCore:
             self._probes.request_periodic_probes(routes)
 
     def _update_degradations(self) -> None:
-        if self.ring and self.ring.mover.is_moving:
+        if self.routing.is_moving:
             self.degradation.record_layer_move()
-        if self.ring and self.degradation.degradations and not self.ring.is_idle():
+        if self.degradation.degradations and not self.routing.is_idle():
             self._depth.discard_reduction()  # A slow device's queue ends with the old route.
         latency_s, sequence_count = self.detector.step_latency_s, len(self.cursors.sequences)
         peers, restoring_ids = self.replicas.find_alternatives(), self.replicas.find_restoring_ids()
@@ -250,14 +257,6 @@ class SchedulerCore:
             )
             self._depth.discard_reduction()
             self._update_routes()
-
-    def _probe_lanes(self) -> None:
-        if self.ring or not self.degradation.start_probes_if_due(self.cursors.router):
-            return
-        router = self.replicas.build_router(avoids_degradations=False)
-        for route in filter(None, router.preferred_routes):
-            if not router.get_penalty(route):
-                self._probes.request_probe(route, shares_block=True)
 
     def _update_health(self) -> None:
         worker_states, link_states = self.detector.update_health_states()
@@ -274,17 +273,8 @@ class SchedulerCore:
         logger.info("%s is %s%s", subject, state.health.name.lower(), cause)
 
     def _update_routes(self, reroute_delay_s: float = 0.0) -> None:
-        if self.ring:
-            self.ring.record_replica_change()
-            self._advance_ring(reroute_delay_s)
-        else:
-            self.cursors.set_router(self.replicas.build_router(), reroute_delay_s)
-
-    def _advance_ring(self, reroute_delay_s: float = 0.0) -> None:
-        if self.ring:
-            self.ring.update_route(self.cursors.list_active_routes)
-            if self.ring.router is not self.cursors.router:
-                self.cursors.set_router(self.ring.router, reroute_delay_s)
+        if router := self.routing.handle_replica_change(self.cursors.list_active_routes):
+            self.cursors.set_router(router, reroute_delay_s)
 
     # The coordinator's commands
 
@@ -298,11 +288,11 @@ class SchedulerCore:
             case messages.RenewLease(duration_s):
                 self._lease_end = self._clock.now + duration_s
             case messages.IndexBlocks(tag, request, token_ids):
-                self._recovery.sequences.pop(tag, None)
+                self._recovery.discard_sequences([tag])
                 self.kv.blocks.index_blocks(Sequence(tag, request, token_ids))
             case messages.EraseTags(tags):
+                self._recovery.discard_sequences(tags)
                 for tag in tags:
-                    self._recovery.sequences.pop(tag, None)
                     self._saver.discard_chain(tag)
                     self.kv.blocks.erase_tag(tag)
                 self._tier.erase_tags(tags)
@@ -312,15 +302,14 @@ class SchedulerCore:
                 self._apply_member_change(command)
 
     def _start_sequence(self, start: messages.StartSequence) -> None:
+        sequence = self._recovery.take_sequence(start.tag)
         if start.request is None:
-            sequence = self._recovery.sequences.pop(start.tag, None)
             if sequence is None:  # The shadow skipped it, or followed another placement.
                 self.assignments.request_retry(start.assignment_id)
                 return
             sequence.tokens[sequence.prompt_length :] = array("i", start.token_ids)
             self._scheduler.start_sequence(start.assignment_id, sequence)
             return
-        self._recovery.sequences.pop(start.tag, None)
         try:
             sequence = Sequence(start.tag, start.request, start.token_ids)
         except Exception:  # This interprets the request, and changes no shared state.
@@ -479,7 +468,7 @@ class SchedulerCore:
                 self._tier.add_worker(worker_id)
         self.kv.apply_block_states(worker_id, report.block_states)
         self.cursors.record_report(worker_id)
-        has_moved = self.ring is not None and self.ring.record_report(worker_id, report)
+        has_moved = self.routing.record_report(worker_id, report)
         if has_moved or report.headers is not None:
             self._update_routes()
         if lost_steps:

@@ -12,18 +12,9 @@ from splitserve.protocol.worker import Residency
 from splitserve.scheduler.health.degradation import DegradationMonitor
 from splitserve.scheduler.health.failure_detector import FailureDetector
 from splitserve.scheduler.kv.inventory import KvInventory
-from splitserve.scheduler.router import (
-    DRAINING_COST,
-    HEALTH_COSTS,
-    Candidate,
-    Router,
-    ShortestPathRouter,
-)
 
 MAX_IN_SYNC_LAG_TOKENS = 512
 CAUGHT_UP_LAG_TOKENS = 16
-DEGRADED_COST = DRAINING_COST - 1  # A slow worker is better than a draining or a suspect one.
-LINK_END_COST = 2  # Either end of a link that loses steps may lose them on its other links too.
 
 
 class ReplicaState(Enum):
@@ -213,26 +204,3 @@ class ReplicaTable:
         """Return the live workers that fetch weights or KV."""
         incomplete = (r for r in self.list_replicas() if not (r.has_weights and r.is_in_sync))
         return {replica.worker_id for replica in incomplete if not self.is_down(replica)}
-
-    def build_router(self, *, avoids_degradations: bool = True) -> Router:
-        degraded_cost = DEGRADED_COST if avoids_degradations else 0
-        stages = [
-            [self._create_candidate(r, degraded_cost) for r in self.list_serving_replicas(shard)]
-            for shard in range(self._topology.shard_count)
-        ]
-        link_costs = dict.fromkeys(self._degradation.list_avoided_links(), float(degraded_cost))
-        link_costs |= {
-            link: HEALTH_COSTS[state.health]
-            for link, state in self._detector.find_unhealthy_links().items()
-        }
-        return ShortestPathRouter(stages, link_costs, self._topology.replication_factor)
-
-    def _create_candidate(self, replica: Replica, degraded_cost: float) -> Candidate:
-        cost = HEALTH_COSTS[self._detector.get_health(replica.worker_id)]
-        if replica.is_draining:
-            cost += DRAINING_COST
-        if self._degradation.is_avoided(replica.worker_id):
-            cost += degraded_cost
-        if any(replica.worker_id in link for link in self._detector.find_unhealthy_links()):
-            cost += LINK_END_COST
-        return Candidate(replica.replica_id, replica.replica_index, cost)

@@ -63,8 +63,7 @@ class ShadowCore:
                 case IndexBlocks():
                     self._index_blocks(command)
                 case EraseTags(tags):  # Their blocks go when the workers drop them.
-                    for tag in tags:
-                        self.recovery.sequences.pop(tag, None)
+                    self.recovery.discard_sequences(tags)
 
     def _index_blocks(self, command: IndexBlocks) -> None:
         try:
@@ -75,7 +74,7 @@ class ShadowCore:
         self.recovery.blocks.index_blocks(sequence)
         self._requests.pop(command.tag, None)
         if command.is_running:
-            self.recovery.sequences[command.tag] = sequence
+            self.recovery.keep_sequence(sequence)
 
     def build_status(self, now: float) -> ShadowStatus:
         """Request the tokens of the sessions that have new blocks, newest first."""

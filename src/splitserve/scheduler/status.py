@@ -3,14 +3,13 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from splitserve.placement.ring import MAX_STALL_S
 from splitserve.protocol.scheduler import GroupStatus, Health, MemberStatus
 from splitserve.protocol.session import WorkerState
 from splitserve.scheduler.cursors import CursorTable
 from splitserve.scheduler.health.degradation import Component, DegradationMonitor
 from splitserve.scheduler.health.failure_detector import FailureDetector, Link
 from splitserve.scheduler.replicas import Replica, ReplicaTable
-from splitserve.scheduler.ring.controller import RingController
+from splitserve.scheduler.routing import RouteController
 from splitserve.scheduler.workers import WorkerTable
 
 
@@ -23,7 +22,7 @@ class StatusBuilder:
     degradation: DegradationMonitor
     replicas: ReplicaTable
     cursors: CursorTable
-    ring: RingController | None
+    routing: RouteController
 
     def build_status(
         self, membership_version: int, outage: str | None, counters: Mapping[str, int]
@@ -32,7 +31,7 @@ class StatusBuilder:
         worker_ids = {*self.replicas.list_worker_ids(), *self.workers.disconnection_reasons}
         prefilling = [cursor for cursor in self.cursors.list_cursors() if cursor.is_prefilling]
         statistics = self.workers.statistics.values()
-        status = GroupStatus(
+        return GroupStatus(
             membership_version,
             outage,
             self._list_degradations(),
@@ -42,11 +41,10 @@ class StatusBuilder:
             step_count=sum(worker.step_count for worker in statistics),
             overrun_count=sum(worker.overrun_count for worker in statistics),
             disk_write_rate=self.workers.get_max_write_rate(),
+            route=self.routing.shared_route,
+            is_moving=self.routing.is_moving,
+            expected_stall_s=max(map(self.routing.estimate_stall_s, worker_ids), default=0.0),
         )
-        if self.ring:
-            status.route, status.is_moving = self.ring.mover.route or (), self.ring.mover.is_moving
-            status.expected_stall_s = max(map(self.ring.estimate_stall_s, worker_ids), default=0.0)
-        return status
 
     def describe_link(self, link: Link) -> str:
         sender, receiver = map(self.workers.get_name, link)
@@ -70,24 +68,9 @@ class StatusBuilder:
             if worker.disk_problem:
                 degradations.append(f"on {worker.name}, {worker.disk_problem}")
         for link, state in self.detector.find_unhealthy_links().items():
-            if not (self.ring and state.is_transient):
+            if self.routing.avoids_suspects or not state.is_transient:
                 degradations.append(f"{self.describe_link(link)} {state.reason}")
-        return degradations + (self._list_ring_degradations(self.ring) if self.ring else [])
-
-    def _list_ring_degradations(self, ring: RingController) -> list[str]:
-        degradations = []
-        if ring.mover.is_promoting:
-            degradations.append("backups are being loaded")
-        elif ring.mover.is_moving:
-            degradations.append("layers are moving between workers")
-        for worker_id, worker in self.workers.statistics.items():
-            if ring.is_held_down(worker_id):
-                degradations.append(f"{worker.name} is avoided, because it has failed repeatedly")
-            if ring.estimate_stall_s(worker_id) > MAX_STALL_S:
-                degradations.append(
-                    f"the disk of {worker.name} is too slow for a failover in {MAX_STALL_S:.0f} s"
-                )
-        return degradations
+        return degradations + self.routing.list_degradations()
 
     def _describe_member(self, worker_id: int) -> MemberStatus:
         status = MemberStatus(health=self.detector.get_health(worker_id))
@@ -105,14 +88,16 @@ class StatusBuilder:
         status.lag_tokens = max(replica.lag_tokens for replica in replicas)
         is_live = has_inventory and status.health < Health.DOWN
         status.is_serving = is_live and all(replica.has_weights for replica in replicas)
-        status.is_in_sync = all(map(self.replicas.can_take_over, replicas))
-        status.is_used = self.cursors.is_worker_used(worker_id)
-        if self.ring:
-            # A ring does not route around a suspect, and reports a failover once that starts.
-            if is_live and self.detector.get_health_state(worker_id).is_transient:
-                status.is_in_sync = all(item.has_weights and item.is_in_sync for item in replicas)
-            status.is_in_sync &= self.ring.is_prepared(worker_id)
-            status.is_used |= self.ring.mover.needs_worker(worker_id)
+        is_transient = is_live and self.detector.get_health_state(worker_id).is_transient
+        if is_transient and not self.routing.avoids_suspects:
+            # The status shows a failover only once it starts.
+            is_in_sync = all(item.has_weights and item.is_in_sync for item in replicas)
+        else:
+            is_in_sync = all(map(self.replicas.can_take_over, replicas))
+        status.is_in_sync = is_in_sync and self.routing.is_prepared(worker_id)
+        status.is_used = self.cursors.is_worker_used(worker_id) or self.routing.needs_worker(
+            worker_id
+        )
         if status.health == Health.DOWN:
             status.has_exclusive_kv = any(map(self.replicas.has_exclusive_kv, replicas))
         return status
@@ -126,7 +111,7 @@ class StatusBuilder:
             return "loading", ""
         if state.health != Health.HEALTHY:
             return "suspect", f"it {state.reason}"
-        if self.ring and not self.ring.is_prepared(worker_id):
+        if not self.routing.is_prepared(worker_id):
             return "restoring", "it is reading layers from its disk"
         if not all(replica.is_in_sync for replica in replicas):
             return "restoring", ""

@@ -57,6 +57,10 @@ class BlockManager:
         self._excess_blocks: dict[Block, None] = {}
         self._erased_blocks: list[tuple[int, int]] = []
 
+    def set_generations(self, generations: GenerationCounter) -> None:
+        """Allocate from the term's counter, which a standby lacks when it builds the tree."""
+        self.generations = generations
+
     def set_headroom(self, headroom_tokens: int) -> None:
         """Apply the term's setting, which a standby does not have when it builds the tree."""
         self._headroom_tokens = headroom_tokens

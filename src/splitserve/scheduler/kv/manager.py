@@ -71,7 +71,7 @@ class KvManager:
         for worker_id, block_states in self._recovery.finish_recovery().items():
             if block_states and self._workers.is_connected(worker_id):
                 self._inventory.apply_states(worker_id, block_states)
-        return self.blocks.describe_recovered_blocks(self._recovery.sequences)
+        return self._recovery.describe_blocks()
 
     # Sequences
 

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from splitserve.placement.layout import Placement
 from splitserve.protocol.inventory import BlockList, ListBlocks
+from splitserve.protocol.scheduler import BlocksRecovered
 from splitserve.protocol.worker import AttachScheduler, BlockHeader, Report
 from splitserve.scheduler.kv.block_manager import BlockManager
 from splitserve.scheduler.kv.identity import GenerationCounter
@@ -25,8 +26,8 @@ class BlockRecovery:
         self.inventory = KvInventory(placement.block_count, placement.block_size)
         generations = GenerationCounter(SHADOW_EPOCH, 0, 0)
         self.blocks = BlockManager(self.inventory, generations, model_fingerprint)
-        self.sequences: dict[int, Sequence] = {}  # By tag: those that may resume.
         self.is_finished = False
+        self._sequences: dict[int, Sequence] = {}  # By tag: those that may resume.
         self._mirrors: dict[int, WorkerMirror] = {}  # By worker id.
         self._reported_ids: set[int] = set()  # Their mirrors are kept current by reports.
         self._headers: dict[int, BlockHeader] = {}  # The newest generation of each block.
@@ -36,11 +37,28 @@ class BlockRecovery:
 
     def set_generations(self, generations: GenerationCounter) -> None:
         """Replace the tree's counter, and remove the blocks that it may not recover."""
-        previous, self.blocks.generations = self.blocks.generations, generations
+        previous = self.blocks.generations
+        self.blocks.set_generations(generations)
         max_generation = int(self.inventory.generations.max(initial=0))
         has_future_blocks = max_generation and not generations.is_recoverable(max_generation)
         if has_future_blocks or generations.min_valid != previous.min_valid:
             self._update_tree(set().union(*(mirror.headers for mirror in self._mirrors.values())))
+
+    def describe_blocks(self) -> BlocksRecovered:
+        return self.blocks.describe_recovered_blocks(self._sequences)
+
+    # Sequences
+
+    def keep_sequence(self, sequence: Sequence) -> None:
+        """Keep a running sequence, so that `StartSequence` need not repeat its request."""
+        self._sequences[sequence.tag] = sequence
+
+    def take_sequence(self, tag: int) -> Sequence | None:
+        return self._sequences.pop(tag, None)
+
+    def discard_sequences(self, tags: Iterable[int]) -> None:
+        for tag in tags:
+            self._sequences.pop(tag, None)
 
     # A shadow's listings
 

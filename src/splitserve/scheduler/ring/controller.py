@@ -1,7 +1,6 @@
 """Connects the `ShardMover` to the scheduler's tables and to the workers."""
 
 import logging
-from collections.abc import Callable, Iterable
 from itertools import pairwise
 
 import numpy as np
@@ -25,7 +24,8 @@ from splitserve.scheduler.kv.inventory import KvInventory
 from splitserve.scheduler.replicas import ReplicaTable
 from splitserve.scheduler.ring.availability import AvailabilityTracker
 from splitserve.scheduler.ring.mover import Availability, LoadOrder, ShardMover, WorkerView
-from splitserve.scheduler.router import LINK_OUTAGE, FixedRouter
+from splitserve.scheduler.router import LINK_OUTAGE, FixedRouter, Router
+from splitserve.scheduler.routing import ListActiveRoutes, RouteController
 from splitserve.scheduler.workers import WorkerTable
 
 logger = logging.getLogger(__name__)
@@ -35,8 +35,10 @@ MOVE_INTERVAL_S = 0.04  # How often a move checks whether the steps on its old r
 STRAGGLER_DELAY_S = 0.1
 
 
-class RingController:
+class RingController(RouteController):
     """Keeps a ring's route, and tells each worker which of its replicas to have in memory."""
+
+    avoids_suspects = False  # Loading backups takes longer than most suspicions last.
 
     def __init__(
         self,
@@ -49,7 +51,6 @@ class RingController:
         clock: Clock,
     ) -> None:
         self.mover = ShardMover(placement, clock)
-        self.router = FixedRouter(None, "no worker has reported yet")
         self._router_state: object = None
         self._views: dict[int, WorkerView] = {}
         self._placement = placement
@@ -69,28 +70,45 @@ class RingController:
         self._routed_at = 0.0
         self._expected_stall_s = 0.0  # As of the last change of the route.
 
-    def record_replica_change(self) -> None:
-        """Have the next `update_route` read the replicas' roles, residency and lag again."""
+    def build_initial_router(self) -> Router:
+        return FixedRouter(None, "no worker has reported yet")
+
+    def handle_replica_change(self, list_active_routes: ListActiveRoutes) -> Router | None:
         self._has_replicas_changed = True
+        return self._update_route(list_active_routes)
+
+    def handle_tick(
+        self, list_active_routes: ListActiveRoutes, *, has_new_lag: bool
+    ) -> Router | None:
+        if has_new_lag:
+            self._has_replicas_changed = True
+        return self._update_route(list_active_routes)
 
     def record_report(self, worker_id: int, report: Report) -> bool:
-        """Return whether `report` changes the residency of any replica."""
         is_current = self._confirm_assignment(worker_id, report)
         return is_current and self._replicas.record_residency(worker_id, report.residency)
 
-    def update_route(self, list_active_routes: Callable[[], Iterable[WorkerRoute]]) -> None:
-        """Take the next step of any move. `router` is replaced if that changes the route."""
-        self._move_shards(list_active_routes)
-        outage = self._describe_outage()
-        route = None if outage else self.mover.route
-        live_ids = [i for i, level in self._levels.items() if level < Availability.STALLED]
-        if (route, outage, live_ids) != self._router_state:
-            self._router_state = route, outage, live_ids
-            loaded = (ReplicaId(i, shard) for i in live_ids for shard in self._views[i].loaded)
-            self.router = FixedRouter(route, outage, frozenset(loaded))
+    @property
+    def is_moving(self) -> bool:
+        return self.mover.is_moving
+
+    def is_idle(self) -> bool:
+        route = self.mover.route
+        if self.mover.is_moving or not self._orders:
+            return False
+        # A worker keeps a shard that has moved away until the steps on the old route have ended.
+        return route is None or all(
+            route[shard] == worker_id
+            for worker_id, order in self._orders.items()
+            if self._levels.get(worker_id, Availability.DOWN) < Availability.STALLED
+            for shard in order.served
+        )
+
+    @property
+    def shared_route(self) -> WorkerRoute:
+        return self.mover.route or ()
 
     def estimate_stall_s(self, worker_id: int) -> float:
-        """Return the longest stall that a worker's disk would cause now, or 0 if unknown."""
         view, statistics = self._views.get(worker_id), self._workers.statistics.get(worker_id)
         if view and not view.assignment.promoted:
             return REROUTE_STALL_S
@@ -99,13 +117,38 @@ class RingController:
         used_count = int(np.count_nonzero(self._inventory.generations))
         return estimate_stall_s(self._placement, view.assignment, used_count, statistics.read_rate)
 
-    def is_held_down(self, worker_id: int) -> bool:
-        return self._levels.get(worker_id) is Availability.UNRELIABLE
-
     def is_prepared(self, worker_id: int) -> bool:
-        """Return whether the worker has as many of its backups in memory as fit."""
         view, order = self._views.get(worker_id), self._orders.get(worker_id)
         return bool(view and order and view.loaded.issuperset(self._list_fitting(view, order)))
+
+    def needs_worker(self, worker_id: int) -> bool:
+        return self.mover.needs_worker(worker_id)
+
+    def list_degradations(self) -> list[str]:
+        degradations = []
+        if self.mover.is_promoting:
+            degradations.append("backups are being loaded")
+        elif self.mover.is_moving:
+            degradations.append("layers are moving between workers")
+        for worker_id, worker in self._workers.statistics.items():
+            if self._levels.get(worker_id) is Availability.UNRELIABLE:
+                degradations.append(f"{worker.name} is avoided, because it has failed repeatedly")
+            if self.estimate_stall_s(worker_id) > MAX_STALL_S:
+                degradations.append(
+                    f"the disk of {worker.name} is too slow for a failover in {MAX_STALL_S:.0f} s"
+                )
+        return degradations
+
+    def _update_route(self, list_active_routes: ListActiveRoutes) -> Router | None:
+        self._move_shards(list_active_routes)
+        outage = self._describe_outage()
+        route = None if outage else self.mover.route
+        live_ids = [i for i, level in self._levels.items() if level < Availability.STALLED]
+        if (route, outage, live_ids) == self._router_state:
+            return None
+        self._router_state = route, outage, live_ids
+        loaded = (ReplicaId(i, shard) for i in live_ids for shard in self._views[i].loaded)
+        return FixedRouter(route, outage, frozenset(loaded))
 
     def _confirm_assignment(self, worker_id: int, report: Report) -> bool:
         """Return whether `report` reflects the worker's last assignment, or else repeat that."""
@@ -122,10 +165,10 @@ class RingController:
             return False
         self._versions[worker_id] = report.assignment_version  # From an earlier connection.
         self._orders.pop(worker_id, None)
-        self.record_replica_change()
+        self._has_replicas_changed = True
         return True
 
-    def _move_shards(self, list_active_routes: Callable[[], Iterable[WorkerRoute]]) -> None:
+    def _move_shards(self, list_active_routes: ListActiveRoutes) -> None:
         roles = self._workers.list_roles()
         reported_ids = [r.worker_id for r in roles if self._replicas.has_inventory(r.worker_id)]
         levels = self._tracker.classify_workers(roles, reported_ids)
@@ -147,19 +190,6 @@ class RingController:
         if not self._is_waiting_for_stragglers():
             for worker_id, order in self.mover.plan_loads(list_active_routes()).items():
                 self._assign_shards(worker_id, order)
-
-    def is_idle(self) -> bool:
-        """Return whether no shard is moving, and no step still uses one that has moved."""
-        route = self.mover.route
-        if self.mover.is_moving or not self._orders:
-            return False
-        # A worker keeps a shard that has moved away until the steps on the old route have ended.
-        return route is None or all(
-            route[shard] == worker_id
-            for worker_id, order in self._orders.items()
-            if self._levels.get(worker_id, Availability.DOWN) < Availability.STALLED
-            for shard in order.served
-        )
 
     def _is_waiting_for_stragglers(self) -> bool:
         is_recent = self._clock.now - self._inventory_at < STRAGGLER_DELAY_S
@@ -203,7 +233,7 @@ class RingController:
         view = self._views[worker_id]
         if evicted := view.loaded.difference(self._list_fitting(view, order), order.served):
             self._replicas.record_evictions(worker_id, evicted)
-            self.record_replica_change()
+            self._has_replicas_changed = True
 
     def _send_assignment(self, worker_id: int, order: LoadOrder) -> None:
         served, backups = map(self._placement.list_layers, order)
