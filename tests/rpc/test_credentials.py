@@ -50,7 +50,8 @@ def can_connect(client_context, server_context):
 @pytest.mark.parametrize(
     ("role", "client_role", "expected_roles"),
     [
-        ("worker", None, {"worker", "coordinator"}),
+        ("worker", None, {"worker", "coordinator", "scheduler"}),
+        ("scheduler", None, {"coordinator"}),
         ("coordinator", None, {"gateway"}),
         ("log", None, {"log", "coordinator"}),
         ("log", "log", {"log"}),
@@ -69,6 +70,8 @@ def test_server_accepts_only_its_client_roles(tmp_path, role, client_role, expec
         ("gateway", None, "coordinator"),
         ("coordinator", None, "worker"),
         ("coordinator", "log", "log"),
+        ("coordinator", "scheduler", "scheduler"),
+        ("scheduler", None, "worker"),
         ("worker", None, "worker"),
         ("log", "log", "log"),
     ],
@@ -90,14 +93,14 @@ def test_credentials_of_the_wrong_role_are_reported(tmp_path):
         create_roles(tmp_path)["gateway"].create_client_context("log")
 
 
-@pytest.mark.parametrize("role", CLIENT_ROLES)
+@pytest.mark.parametrize("role", ["worker", "log", "coordinator", "gateway"])
 def test_certificates_of_the_first_release_have_roles(role):
     """The sample's key files are empty, because private keys do not belong in a repository."""
     directory = SAMPLE_DIRECTORY / "credentials-0.1.0"
     credentials = Credentials(directory / role)
     assert credentials.role == role
     certificate = x509.load_pem_x509_certificate(credentials.certificate_file.read_bytes())
-    for client_role in CLIENT_ROLES[role]:
+    for client_role in set(CLIENT_ROLES[role]) - {"scheduler"}:  # That release lacks it.
         pem = Credentials(directory / client_role).read_ca_certificate(role)
         (authority,) = x509.load_pem_x509_certificates(pem.encode())
         certificate.verify_directly_issued_by(authority)

@@ -58,7 +58,7 @@ async def test_member_cannot_take_control_or_write_weights(workers, roles):
     target, member = workers
     peer = await connect_as_worker(target, roles, member.member.incarnation)
     for request in (Hello("cluster", 99), AttachScheduler(1, target.member.incarnation, "")):
-        with pytest.raises(RemoteError, match="requires a coordinator's certificate"):
+        with pytest.raises(RemoteError, match="requires the certificate of a coordinator"):
             await peer.send_request(request)
     for request in (
         SetTensor("a", 0, b"x"),
@@ -121,3 +121,14 @@ async def test_standby_checks_liveness_without_taking_control(workers, roles):
     standby = await WorkerClient(workers[0].address, credentials=roles["coordinator"]).connect()
     assert await standby.send_request(CheckLiveness()) == Done()
     assert (await workers[0].send_request(READ_WEIGHTS)).data == WEIGHTS
+
+
+async def test_scheduler_attaches_but_cannot_take_control(workers, roles):
+    target = workers[0]
+    scheduler = await WorkerClient(target.address, credentials=roles["scheduler"]).connect()
+    assert await scheduler.send_request(AttachScheduler(1, target.member.incarnation, "")) == Done()
+    with pytest.raises(RemoteError, match=r"requires the certificate of a coordinator$"):
+        await scheduler.send_request(Hello("cluster", 99))
+    with pytest.raises(RemoteError, match="not allowed"):
+        await scheduler.send_request(SetTensor("a", 0, b"x"))
+    assert (await target.send_request(READ_WEIGHTS)).data == WEIGHTS

@@ -13,18 +13,20 @@ from splitserve.rpc.address import is_loopback
 
 # The roles that may connect to each role. Each role has its own CA, so the handshake enforces this.
 CLIENT_ROLES: Mapping[str, Sequence[str]] = {
-    "worker": ("worker", "coordinator"),
+    "worker": ("worker", "coordinator", "scheduler"),
     "log": ("log", "coordinator"),
     "coordinator": ("gateway",),
     "gateway": (),
+    "scheduler": ("coordinator",),
 }
 SHARED_ROLE = "cluster"  # The role of a local cluster's one certificate, which has all roles.
-# The role to which each role connects. A coordinator connects to the log as well.
+# The role to which each role connects. A coordinator connects to the log and to schedulers too.
 _SERVER_ROLES = {
     "worker": "worker",
     "log": "log",
     "coordinator": "worker",
     "gateway": "coordinator",
+    "scheduler": "worker",
     SHARED_ROLE: SHARED_ROLE,
 }
 

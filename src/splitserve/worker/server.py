@@ -72,7 +72,12 @@ MAX_OPEN_REQUESTS = 1024  # Per connection.
 GIL_SWITCH_INTERVAL_S = 0.0005  # With Python's 5 ms, a busy command thread would delay polls.
 
 # Every command and control message needs a connection on which one of the first two was accepted.
-_COORDINATOR_REQUESTS = (Hello, AttachScheduler, ListBlocks, DescribeNode)
+_REQUIRED_ROLES: dict[type[Message], tuple[str, ...]] = {
+    Hello: ("coordinator",),
+    AttachScheduler: ("coordinator", "scheduler"),
+    ListBlocks: ("coordinator", "scheduler"),
+    DescribeNode: ("coordinator",),
+}
 
 
 class WorkerServer:
@@ -182,14 +187,14 @@ class WorkerServer:
 
     def handle_open(self, connection: Connection) -> None:
         self._requests[connection] = set()
-        if "coordinator" not in connection.peer_roles:
+        if connection.peer_roles.isdisjoint(_REQUIRED_ROLES[AttachScheduler]):
             connection.set_sender(self._anonymous_endpoint)
 
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
         message = envelope.message
-        is_coordinator = "coordinator" in connection.peer_roles
-        if not is_coordinator and isinstance(message, _COORDINATOR_REQUESTS):
-            reason = f"{type(message).__name__} requires a coordinator's certificate"
+        roles = _REQUIRED_ROLES.get(type(message))
+        if roles and connection.peer_roles.isdisjoint(roles):
+            reason = f"{type(message).__name__} requires the certificate of a {' or '.join(roles)}"
             connection.send_error(envelope.request_id, reason)
         elif isinstance(message, CheckLiveness):
             connection.send_reply(envelope.request_id, Done())
