@@ -31,7 +31,9 @@ from splitserve.model.synthetic import generate_bytes
 from splitserve.placement.layout import Placement
 from splitserve.placement.resources import ShardSize
 from splitserve.placement.topology import Topology
-from splitserve.protocol.worker import Data, FromWorker, Hello
+from splitserve.protocol.worker.connection import Hello
+from splitserve.protocol.worker.device import Data
+from splitserve.protocol.worker.unions import FromWorker
 from splitserve.rpc.connection import RepliesOnly
 from splitserve.rpc.endpoint import Endpoint
 

@@ -16,8 +16,8 @@ import numpy as np
 
 from splitserve.model.loader import load_model
 from splitserve.model.reference import load_shard
+from splitserve.protocol.message import pack_records
 from splitserve.protocol.peer import KV_RANGE
-from splitserve.protocol.worker import pack_records
 from splitserve.tensor.cpu import CpuDevice
 from splitserve.worker.execution.step_queue import hash_outputs
 from splitserve.worker.interface import DefectError

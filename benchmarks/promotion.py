@@ -24,7 +24,8 @@ import uvloop
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.model import synthetic
 from splitserve.model.loader import Model
-from splitserve.protocol.worker import Poll, StepResult
+from splitserve.protocol.worker.reports import Poll
+from splitserve.protocol.worker.steps import StepResult
 from splitserve.tensor.device import BLOCK_SIZE, KvLayout
 from splitserve.tensor.graph import compute_rope_frequencies
 from tests.worker import socket_harness

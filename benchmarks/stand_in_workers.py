@@ -10,8 +10,13 @@ from array import array
 
 import numpy as np
 
-from splitserve.protocol import worker as messages
 from splitserve.protocol.peer import ToWorker
+from splitserve.protocol.worker.blocks import CopyBlocks, DropBlocks
+from splitserve.protocol.worker.connection import AttachScheduler, Configure, Hello, WorkerInfo
+from splitserve.protocol.worker.device import Done
+from splitserve.protocol.worker.layers import AssignLayers, Residency
+from splitserve.protocol.worker.reports import Poll, Report
+from splitserve.protocol.worker.steps import SEGMENT, Step, StepResult
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.tensor.device import KvLayout
 from splitserve.tensor.self_test import EXPECTED_DIGEST
@@ -43,12 +48,12 @@ class StandInGroup:
     def run_step(self, step):
         def send_result():
             self.pending_step_ids.pop(step.step_id, None)
-            scheduler.send_message(messages.StepResult(step.step_id, step.epoch, outputs.tobytes()))
+            scheduler.send_message(StepResult(step.step_id, step.epoch, outputs.tobytes()))
 
         for header in step.headers:
             self.table.assign_header(header)
         outputs = array("i")
-        for segment in np.frombuffer(step.segments, messages.SEGMENT).tolist():
+        for segment in np.frombuffer(step.segments, SEGMENT).tolist():
             block, _, position, row_count, is_sampled = segment
             self.extend_block(block, position % self.table.block_size + row_count)
             if is_sampled:
@@ -71,7 +76,7 @@ class StandInWorker:
         self.endpoint = Endpoint(ToWorker, credentials)
         self.scheduler = None
         self._group = group
-        self._assignment = messages.AssignLayers(0, [])
+        self._assignment = AssignLayers(0, [])
         self._configuration_version = 0
 
     def handle_open(self, connection):
@@ -84,38 +89,38 @@ class StandInWorker:
         if envelope.request_id:
             reply = self._answer_request(connection, envelope.message)
             connection.send_reply(envelope.request_id, reply)
-        elif isinstance(assignment := envelope.message, messages.AssignLayers):
+        elif isinstance(assignment := envelope.message, AssignLayers):
             self._assignment = max(assignment, self._assignment, key=lambda item: item.version)
         elif connection is self.scheduler:
             self._apply_command(envelope.message)
 
     def _answer_request(self, connection, request):
         match request:
-            case messages.Hello():
+            case Hello():
                 incarnation = self.endpoint.incarnation
-                return messages.WorkerInfo(
+                return WorkerInfo(
                     incarnation, 1, 0, EXPECTED_DIGEST, {}, "", self._group.layer_count, True
                 )
-            case messages.AttachScheduler(term) if term >= self._configuration_version >> 40:
+            case AttachScheduler(term) if term >= self._configuration_version >> 40:
                 self.scheduler = connection
-        return messages.Done()
+        return Done()
 
     def _apply_command(self, command):
         group, table = self._group, self._group.table
         match command:
-            case messages.Step():
+            case Step():
                 group.run_step(command)
-            case messages.Poll():
+            case Poll():
                 self.scheduler.send_message(self._build_report(command))
-            case messages.Configure():
+            case Configure():
                 group.workers_by_id[command.worker_id] = self
                 self._configuration_version = command.version
                 self.endpoint.set_epoch(command.epoch)
-            case messages.CopyBlocks(copies):
+            case CopyBlocks(copies):
                 for copy in copies:
                     table.assign_header(copy.target)
                     group.extend_block(copy.target.block, copy.token_count)
-            case messages.DropBlocks(blocks):
+            case DropBlocks(blocks):
                 for block, generation in blocks:
                     if table.get_generation(block) == generation:
                         table.clear_block(block)
@@ -123,8 +128,8 @@ class StandInWorker:
     def _build_report(self, poll):
         table, served = self._group.table, self._assignment.served
         residency = np.zeros(self._group.layer_count, np.uint8)
-        residency[served] = messages.Residency.MEMORY
-        return messages.Report(
+        residency[served] = Residency.MEMORY
+        return Report(
             poll_id=poll.poll_id,
             configuration_version=self._configuration_version,
             inventory_version=table.inventory_version,

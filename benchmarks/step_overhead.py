@@ -17,7 +17,9 @@ import uvloop
 from msgspec.structs import replace
 
 from splitserve.model.loader import load_model
-from splitserve.protocol.worker import LoadBlob, Poll, Step, StepResult
+from splitserve.protocol.worker.device import LoadBlob
+from splitserve.protocol.worker.reports import Poll
+from splitserve.protocol.worker.steps import Step, StepResult
 from splitserve.rpc.tls import create_credentials
 from splitserve.worker.execution.step_time import parse_step_time
 from tests.worker.core_harness import create_chain, create_step

@@ -17,19 +17,13 @@ import psutil
 import uvloop
 from xxhash import xxh3_64_intdigest
 
+from splitserve.protocol.message import pack_records
 from splitserve.protocol.peer import KV_RANGE, KvAppend, KvPayload
-from splitserve.protocol.worker import (
-    AllocateBuffer,
-    AssignLayers,
-    Configure,
-    DefineLayer,
-    Member,
-    Poll,
-    Residency,
-    Scrub,
-    SetKvPool,
-    pack_records,
-)
+from splitserve.protocol.worker.blocks import Scrub
+from splitserve.protocol.worker.connection import Configure, Member
+from splitserve.protocol.worker.device import AllocateBuffer
+from splitserve.protocol.worker.layers import AssignLayers, DefineLayer, Residency, SetKvPool
+from splitserve.protocol.worker.reports import Poll
 from splitserve.tensor.device import KvLayout
 from splitserve.tensor.graph import Graph, Input, encode_graph
 from tests.worker.core_harness import create_chain

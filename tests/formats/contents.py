@@ -5,7 +5,8 @@ from pathlib import Path
 from splitserve.bench import history
 from splitserve.cluster.settings import ClusterSettings
 from splitserve.cluster.topology import LocalTopology, Node, Port
-from splitserve.protocol.worker import Data, Hello
+from splitserve.protocol.worker.connection import Hello
+from splitserve.protocol.worker.device import Data
 from splitserve.rpc.frame import Envelope, FrameKind
 from splitserve.tensor.device import KvLayout
 from tests.worker.core_harness import create_chain

@@ -7,7 +7,8 @@ import subprocess
 import pytest
 
 from splitserve.protocol.peer import ToWorker
-from splitserve.protocol.worker import FromWorker, Hello
+from splitserve.protocol.worker.connection import Hello
+from splitserve.protocol.worker.unions import FromWorker
 from splitserve.rpc.connection import RepliesOnly
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.frame import PROTOCOL_VERSION, FrameDecoder, ProtocolError

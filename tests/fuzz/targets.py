@@ -9,7 +9,7 @@ from msgspec import inspect
 from splitserve.model.loader import load_model
 from splitserve.protocol.peer import ToWorker
 from splitserve.protocol.session import FromGateway, ToGateway
-from splitserve.protocol.worker import FromWorker
+from splitserve.protocol.worker.unions import FromWorker
 from splitserve.rpc.frame import FrameDecoder, FrameKind, ProtocolError, encode_frame
 from splitserve.tensor.device import DeviceError
 from splitserve.tensor.validation import decode_graph, validate_graph

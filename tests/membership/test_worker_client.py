@@ -6,7 +6,8 @@ import pytest
 
 from splitserve.membership.events import WorkerConnected, WorkerDisconnected
 from splitserve.membership.provisioning.worker_client import ClientContext, WorkerClient
-from splitserve.protocol.worker import FromWorker, Hello, WorkerInfo
+from splitserve.protocol.worker.connection import Hello, WorkerInfo
+from splitserve.protocol.worker.unions import FromWorker
 from splitserve.rpc.connection import RepliesOnly
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.tensor.self_test import EXPECTED_DIGEST

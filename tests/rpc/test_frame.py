@@ -9,7 +9,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from splitserve.protocol.worker import BlockHeader, ControlMessage, Step
+from splitserve.protocol.worker.blocks import BlockHeader
+from splitserve.protocol.worker.steps import Step
+from splitserve.protocol.worker.unions import ControlMessage
 from splitserve.rpc import frame
 from splitserve.rpc.frame import (
     HEADER_SIZE,

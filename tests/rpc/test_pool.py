@@ -1,4 +1,4 @@
-from splitserve.protocol.worker import Done
+from splitserve.protocol.worker.device import Done
 from splitserve.rpc.connection import RepliesOnly
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.pool import PooledEndpoint

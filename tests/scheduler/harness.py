@@ -12,8 +12,10 @@ from splitserve.placement.replication import Replication
 from splitserve.placement.resources import ShardSize
 from splitserve.placement.topology import ReplicaId, Slot, Topology
 from splitserve.protocol import scheduler as commands
-from splitserve.protocol import worker as messages
 from splitserve.protocol.session import SessionRequest
+from splitserve.protocol.worker.connection import AttachScheduler, Configure
+from splitserve.protocol.worker.reports import Poll, Report
+from splitserve.protocol.worker.steps import SEGMENT, Step, StepResult
 from splitserve.rpc.frame import Envelope
 from splitserve.scheduler import interface as events
 from splitserve.scheduler.core import SchedulerCore
@@ -56,11 +58,11 @@ def create_report(poll, **fields):
         "step_count": 0,
         "overrun_count": 0,
     }
-    return messages.Report(**defaults | fields)
+    return Report(**defaults | fields)
 
 
 def get_first_position(step):
-    return np.frombuffer(step.segments, messages.SEGMENT)["position"][0]
+    return np.frombuffer(step.segments, SEGMENT)["position"][0]
 
 
 def get_incarnation(worker_id):
@@ -104,8 +106,8 @@ class SchedulerHarness:
             "unused:1",
             slot,
             EPOCH,
-            messages.AttachScheduler(EPOCH, get_incarnation(worker_id), "pool"),
-            messages.Configure(1, EPOCH, worker_id, (), [], [], []),
+            AttachScheduler(EPOCH, get_incarnation(worker_id), "pool"),
+            Configure(1, EPOCH, worker_id, (), [], [], []),
             has_weights=True,
             is_draining=False,
             assignment=Assignment(self._shards[worker_id], ShardSize(0, 1)),
@@ -128,7 +130,7 @@ class SchedulerHarness:
         self.dispatch_event(events.WorkerMessage(worker_id, envelope))
 
     def finish_step(self, step, *token_ids):
-        result = messages.StepResult(step.step_id, step.epoch, array("i", token_ids).tobytes())
+        result = StepResult(step.step_id, step.epoch, array("i", token_ids).tobytes())
         self.send_worker_message(step.route[-1], result)
 
     def take_messages(self, message_type):
@@ -137,7 +139,7 @@ class SchedulerHarness:
         return taken
 
     def take_steps(self):
-        return self.take_messages(messages.Step)
+        return self.take_messages(Step)
 
     def advance_time(self, duration_s=TICK_INTERVAL_S):
         for _ in range(round(duration_s / TICK_INTERVAL_S)):
@@ -147,7 +149,7 @@ class SchedulerHarness:
     def dispatch_event(self, event):
         for effect in self.core.handle_event(event, self._now):
             match effect:
-                case events.SendToWorker(worker_id, messages.Poll() as poll):
+                case events.SendToWorker(worker_id, Poll() as poll):
                     self.send_worker_message(worker_id, create_report(poll))
                 case events.SendToWorker(_, message):
                     self._sent_messages.append(message)

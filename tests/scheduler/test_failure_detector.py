@@ -2,7 +2,8 @@ import pytest
 
 from splitserve.clock import TICK_INTERVAL_S, Clock
 from splitserve.protocol.scheduler import Health
-from splitserve.protocol.worker import FinishedStep, Step
+from splitserve.protocol.worker.reports import FinishedStep
+from splitserve.protocol.worker.steps import Step
 from splitserve.scheduler.health.failure_detector import POLLS_PER_TIMEOUT, FailureDetector
 from splitserve.scheduler.steps import ScheduledStep, StepTable
 from tests.scheduler.harness import create_report, create_route

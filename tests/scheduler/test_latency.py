@@ -3,7 +3,7 @@
 import pytest
 
 from splitserve.clock import Clock
-from splitserve.protocol.worker import FinishedStep, Report
+from splitserve.protocol.worker.reports import FinishedStep, Report
 from splitserve.scheduler.health.degradation import MIN_NETWORK_EXCESS_S, MIN_WINDOW_S
 from splitserve.scheduler.health.latency import LatencyTable
 

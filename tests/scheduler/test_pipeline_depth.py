@@ -3,7 +3,7 @@ from types import SimpleNamespace
 import pytest
 
 from splitserve.clock import Clock
-from splitserve.protocol.worker import FinishedStep
+from splitserve.protocol.worker.reports import FinishedStep
 from splitserve.scheduler.batching.depth import PipelineDepth
 
 

@@ -8,7 +8,8 @@ from splitserve.placement.replication import Replication
 from splitserve.placement.topology import ReplicaId, Slot
 from splitserve.protocol.scheduler import RemoveMember, RenewLease, StartSequence, StopSequence
 from splitserve.protocol.validation import InvalidMessageError
-from splitserve.protocol.worker import ChainedStep, RejectionCode, Scrub, StepRejected
+from splitserve.protocol.worker.blocks import Scrub
+from splitserve.protocol.worker.steps import ChainedStep, RejectionCode, StepRejected
 from splitserve.scheduler.interface import WorkerDisconnected
 from tests.scheduler.harness import (
     BLOCK_COUNT,

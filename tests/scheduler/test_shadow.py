@@ -6,9 +6,12 @@ from msgspec.structs import replace
 from splitserve.placement.layout import Placement, ShardSize
 from splitserve.placement.topology import Topology
 from splitserve.protocol.inventory import BlockList, ListBlocks
+from splitserve.protocol.message import pack_records
 from splitserve.protocol.scheduler import CommandBatch, FollowGroup, IndexBlocks
 from splitserve.protocol.validation import InvalidMessageError
-from splitserve.protocol.worker import BLOCK_STATE, AttachScheduler, Poll, pack_records
+from splitserve.protocol.worker.blocks import BLOCK_STATE
+from splitserve.protocol.worker.connection import AttachScheduler
+from splitserve.protocol.worker.reports import Poll
 from splitserve.scheduler.kv.identity import GenerationCounter
 from splitserve.scheduler.sequence import Sequence
 from splitserve.scheduler.shadow import ShadowCore

@@ -18,7 +18,7 @@ from splitserve.membership.events import (
     WorkerDisconnected,
 )
 from splitserve.protocol.ids import StaleTermError
-from splitserve.protocol.worker import Hello
+from splitserve.protocol.worker.connection import Hello
 from splitserve.sessions.effects import CheckTags, LoadSession, LoadTags, SendToGateway
 from splitserve.tokenlog.election import win_election
 from splitserve.tokenlog.entries import EpochAdvanced

@@ -5,7 +5,9 @@ from concurrent.futures import Executor, Future
 
 from splitserve.placement.planner import plan_layouts
 from splitserve.placement.resources import WorkerSpec
-from splitserve.protocol.worker import Report, Residency, TierCommand
+from splitserve.protocol.worker.layers import Residency
+from splitserve.protocol.worker.reports import Report
+from splitserve.protocol.worker.unions import TierCommand
 from splitserve.worker.disk.monitor import DiskMonitor
 from splitserve.worker.tier.service import DiskTier, TierPool
 from splitserve.worker.tier.store import TIER_DIRECTORY, ChainStore

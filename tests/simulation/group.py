@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from splitserve.clock import TICK_INTERVAL_S
 from splitserve.protocol.scheduler import GroupOutput, RemoveMember, UpdateMember, WorkerDefect
-from splitserve.protocol.worker import Step, StepResult
+from splitserve.protocol.worker.steps import Step, StepResult
 from splitserve.rpc.frame import Envelope
 from splitserve.scheduler import interface as events
 from splitserve.scheduler.core import SchedulerCore

@@ -12,7 +12,7 @@ from splitserve.placement.layout import Placement
 from splitserve.placement.planner import plan_layouts
 from splitserve.placement.resources import ShardSize, WorkerSpec
 from splitserve.placement.topology import BackupLayout, Ring, Topology
-from splitserve.protocol.worker import AssignLayers, Residency
+from splitserve.protocol.worker.layers import AssignLayers, Residency
 from splitserve.settings import Settings
 from tests.simulation import scenarios
 from tests.simulation.client import CONTEXT_LENGTH

@@ -1,4 +1,4 @@
-from splitserve.protocol.worker import Report
+from splitserve.protocol.worker.reports import Report
 from tests.simulation.harness import create_world
 
 

@@ -6,7 +6,7 @@ import pytest
 
 from splitserve.placement.replication import Replication
 from splitserve.protocol.scheduler import StartSequence
-from splitserve.protocol.worker import Poll
+from splitserve.protocol.worker.reports import Poll
 from splitserve.scheduler.shadow import ShadowCore
 from splitserve.tokenlog.records import LeaderRecord
 from tests.simulation import rollback

@@ -4,7 +4,7 @@ import pytest
 
 from splitserve.membership.events import WeightsReady
 from splitserve.placement.replication import Replication
-from splitserve.protocol.worker import Configure
+from splitserve.protocol.worker.connection import Configure
 from tests.simulation.harness import create_world, measure_token_rate, start_world
 from tests.simulation.world import World
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from splitserve.placement.replication import Replication
 from splitserve.protocol.session import OpenSession, Refused, SessionSnapshot, Unsubscribe
-from splitserve.protocol.worker import RejectionCode, Step, StepRejected
+from splitserve.protocol.worker.steps import RejectionCode, Step, StepRejected
 from splitserve.scheduler.health.progress import NO_PROGRESS_OUTAGE
 from splitserve.scheduler.sequence import Sequence
 from splitserve.tensor.device import DeviceError

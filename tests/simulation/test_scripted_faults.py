@@ -11,7 +11,7 @@ from splitserve.protocol.session import (
     SessionSnapshot,
     Unsubscribe,
 )
-from splitserve.protocol.worker import DropBlocks
+from splitserve.protocol.worker.blocks import DropBlocks
 from splitserve.scheduler.steps import SENT_STATES, filter_steps
 from splitserve.tokenlog.entries import SessionOpened
 from tests.simulation.harness import RecordingGateway, create_world

@@ -8,7 +8,7 @@ from splitserve.model.loader import load_model
 from splitserve.placement.planner import plan_layouts, plan_placement
 from splitserve.placement.resources import WorkerSpec
 from splitserve.placement.topology import Topology
-from splitserve.protocol.worker import BlobSpec, BufferSpec
+from splitserve.protocol.worker.layers import BlobSpec, BufferSpec
 from splitserve.settings import Settings
 from splitserve.tensor.device import BLOCK_SIZE, KvLayout
 from splitserve.worker.layers.assignment import LayerDefinition

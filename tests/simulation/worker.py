@@ -2,15 +2,11 @@
 
 from msgspec.structs import replace
 
+from splitserve.protocol.message import pack_records
 from splitserve.protocol.peer import KV_RANGE, KvAppend, KvReadReply
-from splitserve.protocol.worker import (
-    AssignLayers,
-    Configure,
-    Residency,
-    Step,
-    StepResult,
-    pack_records,
-)
+from splitserve.protocol.worker.connection import Configure
+from splitserve.protocol.worker.layers import AssignLayers, Residency
+from splitserve.protocol.worker.steps import Step, StepResult
 from splitserve.worker.core import TICK_INTERVAL_S, WorkerCore
 from splitserve.worker.interface import (
     MASK_TIMEOUT_S,

@@ -16,7 +16,10 @@ from msgspec.structs import replace
 from splitserve import rpc
 from splitserve.cli.main import main
 from splitserve.protocol.peer import KvAppend, KvReadReply
-from splitserve.protocol.worker import GetTensor, Hello, Poll, Step, StepResult
+from splitserve.protocol.worker.connection import Hello
+from splitserve.protocol.worker.device import GetTensor
+from splitserve.protocol.worker.reports import Poll
+from splitserve.protocol.worker.steps import Step, StepResult
 from splitserve.rpc.connection import RemoteError
 from splitserve.rpc.frame import FrameKind, encode_frame
 from splitserve.tensor.cpu import CpuDevice

@@ -5,21 +5,12 @@ from collections import deque
 import numpy as np
 from xxhash import xxh3_64_digest
 
-from splitserve.protocol.worker import (
-    BLOCK_STATE,
-    NO_BLOCK,
-    SEGMENT,
-    AssignLayers,
-    BlockHeader,
-    Configure,
-    Hello,
-    KvTarget,
-    Member,
-    Poll,
-    Residency,
-    Step,
-    pack_records,
-)
+from splitserve.protocol.message import pack_records
+from splitserve.protocol.worker.blocks import BLOCK_STATE, NO_BLOCK, BlockHeader
+from splitserve.protocol.worker.connection import Configure, Hello, KvTarget, Member
+from splitserve.protocol.worker.layers import AssignLayers, Residency
+from splitserve.protocol.worker.reports import Poll
+from splitserve.protocol.worker.steps import SEGMENT, Step
 from splitserve.tensor.device import KvLayout
 from splitserve.worker.core import WorkerCore
 from splitserve.worker.interface import (

@@ -1,6 +1,7 @@
 """Helpers that several test modules of this directory share."""
 
-from splitserve.protocol.worker import BLOCK_KEY_SIZE, KeyedBlock, StepResult
+from splitserve.protocol.worker.steps import StepResult
+from splitserve.protocol.worker.tier import BLOCK_KEY_SIZE, KeyedBlock
 from tests.worker.core_harness import create_chain, create_step
 
 CHAIN = create_chain([1, 2, 5, 7])

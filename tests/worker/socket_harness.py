@@ -6,21 +6,11 @@ from blake3 import blake3
 
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.model.loader import load_model
-from splitserve.protocol.worker import (
-    AssignLayers,
-    AwaitLayers,
-    Configure,
-    Data,
-    FromWorker,
-    Hello,
-    KvTarget,
-    LoadBlob,
-    Member,
-    Poll,
-    ReadBlob,
-    Report,
-    SetKvPool,
-)
+from splitserve.protocol.worker.connection import Configure, Hello, KvTarget, Member
+from splitserve.protocol.worker.device import Data, LoadBlob, ReadBlob
+from splitserve.protocol.worker.layers import AssignLayers, AwaitLayers, SetKvPool
+from splitserve.protocol.worker.reports import Poll, Report
+from splitserve.protocol.worker.unions import FromWorker
 from splitserve.rpc.endpoint import Endpoint
 from tests.helpers import TIMEOUT_S
 from tests.worker.core_harness import decode_states

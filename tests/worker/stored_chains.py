@@ -1,6 +1,6 @@
 """Small blocks, and direct access to the files of a disk tier."""
 
-from splitserve.protocol.worker import BLOCK_KEY_SIZE
+from splitserve.protocol.worker.tier import BLOCK_KEY_SIZE
 from splitserve.worker.disk.monitor import DiskMonitor
 from splitserve.worker.tier.store import ChainStore
 

@@ -6,7 +6,8 @@ from collections import Counter
 
 import pytest
 
-from splitserve.protocol.worker import Data, FetchBlocks, ReadBlob
+from splitserve.protocol.worker.blocks import FetchBlocks
+from splitserve.protocol.worker.device import Data, ReadBlob
 from splitserve.rpc.connection import Connection
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.worker import commands

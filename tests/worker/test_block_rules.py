@@ -1,14 +1,9 @@
 import pytest
 from msgspec.structs import replace
 
-from splitserve.protocol.worker import (
-    SEGMENT,
-    BlockCopy,
-    CopyBlocks,
-    DropBlocks,
-    StepRejected,
-    pack_records,
-)
+from splitserve.protocol.message import pack_records
+from splitserve.protocol.worker.blocks import BlockCopy, CopyBlocks, DropBlocks
+from splitserve.protocol.worker.steps import SEGMENT, StepRejected
 from splitserve.tensor.device import DeviceError, KvLayout
 from splitserve.worker.execution.step_queue import MAX_SUBMITTED_STEPS, MAX_WAITING_STEPS
 from splitserve.worker.interface import RunResult

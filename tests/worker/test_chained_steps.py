@@ -6,7 +6,7 @@ from array import array
 import pytest
 from msgspec.structs import replace
 
-from splitserve.protocol.worker import ChainedStep, StepResult
+from splitserve.protocol.worker.steps import ChainedStep, StepResult
 from splitserve.worker.execution.chained_steps import EXPIRY_S
 from tests.worker.core_harness import FakeNetwork, compute_reference, create_chain, create_step
 

@@ -3,7 +3,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from splitserve.protocol.worker import BlockHeader
+from splitserve.protocol.worker.blocks import BlockHeader
 from splitserve.scheduler.kv.identity import CONTENT_DIGEST_SIZE
 from splitserve.tensor.device import KvLayout
 from splitserve.worker.block_store import file as checkpoint_file

@@ -7,7 +7,8 @@ import threading
 import pytest
 from msgspec.structs import replace
 
-from splitserve.protocol.worker import BlockCopy, CopyBlocks, DropBlocks, SetKvPool
+from splitserve.protocol.worker.blocks import BlockCopy, CopyBlocks, DropBlocks
+from splitserve.protocol.worker.layers import SetKvPool
 from splitserve.rpc.connection import RemoteError
 from splitserve.worker.block_store import file as checkpoint_file
 from splitserve.worker.block_store import store as block_store

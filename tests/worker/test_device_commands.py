@@ -3,22 +3,18 @@ import random
 
 import pytest
 
-from splitserve.protocol.worker import (
+from splitserve.protocol.worker.blocks import BlockCopy, CopyBlocks, DropBlocks
+from splitserve.protocol.worker.connection import Hello, TermRefused
+from splitserve.protocol.worker.device import (
     AllocateBuffer,
-    BlockCopy,
-    CopyBlocks,
     CopyTensor,
-    DefineLayer,
     Done,
-    DropBlocks,
     FreeBuffer,
     GetTensor,
-    Hello,
     LoadBlob,
-    SetKvPool,
     SetTensor,
-    TermRefused,
 )
+from splitserve.protocol.worker.layers import DefineLayer, SetKvPool
 from splitserve.rpc.address import parse_address
 from splitserve.rpc.connection import RemoteError
 from splitserve.rpc.frame import encode_frame

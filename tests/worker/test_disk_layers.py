@@ -16,18 +16,10 @@ import pytest
 from msgspec.structs import replace
 
 from splitserve.model.reference import Reference
-from splitserve.protocol.worker import (
-    AssignLayers,
-    BlockCopy,
-    CopyBlocks,
-    DropBlocks,
-    FetchBlocks,
-    LoadChain,
-    RejectionCode,
-    Residency,
-    SaveChain,
-    StepResult,
-)
+from splitserve.protocol.worker.blocks import BlockCopy, CopyBlocks, DropBlocks, FetchBlocks
+from splitserve.protocol.worker.layers import AssignLayers, Residency
+from splitserve.protocol.worker.steps import RejectionCode, StepResult
+from splitserve.protocol.worker.tier import LoadChain, SaveChain
 from splitserve.worker.block_store import pager, write_back
 from splitserve.worker.block_store import store as block_store
 from splitserve.worker.block_store.file import BlockFile

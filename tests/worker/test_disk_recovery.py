@@ -8,7 +8,8 @@ from unittest import mock
 
 import pytest
 
-from splitserve.protocol.worker import AllocateBuffer, DropBlocks, FreeBuffer
+from splitserve.protocol.worker.blocks import DropBlocks
+from splitserve.protocol.worker.device import AllocateBuffer, FreeBuffer
 from splitserve.worker.block_store import file as checkpoint_file
 from splitserve.worker.block_store import store as block_store
 from splitserve.worker.block_store.file import BlockFile

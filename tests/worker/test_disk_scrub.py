@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from splitserve.protocol.worker import DiskStatus
+from splitserve.protocol.worker.reports import DiskStatus
 from splitserve.worker.disk import monitor as disk_monitor
 from splitserve.worker.layers import disk_scrub
 

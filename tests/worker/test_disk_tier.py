@@ -7,13 +7,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from splitserve.protocol.worker import (
-    DropBlocks,
-    EraseChains,
-    LoadChain,
-    SaveChain,
-    SetKvPool,
-)
+from splitserve.protocol.worker.blocks import DropBlocks
+from splitserve.protocol.worker.layers import SetKvPool
+from splitserve.protocol.worker.tier import EraseChains, LoadChain, SaveChain
 from splitserve.worker.tier.store import MIN_FREE_BYTES, TIER_DIRECTORY
 from tests.helpers import flip_bit, wait_until
 from tests.worker.core_harness import create_chain, decode_states, list_keys

@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from splitserve.protocol.worker import Hello
+from splitserve.protocol.worker.connection import Hello
 from splitserve.worker.interface import CommandError, Origin
 from tests.worker.core_harness import FakeNetwork, create_chain, create_step
 

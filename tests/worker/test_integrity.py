@@ -3,7 +3,9 @@
 import pytest
 from blake3 import blake3
 
-from splitserve.protocol.worker import FetchBlocks, Scrub, SetKvPool, StepRejected
+from splitserve.protocol.worker.blocks import FetchBlocks, Scrub
+from splitserve.protocol.worker.layers import SetKvPool
+from splitserve.protocol.worker.steps import StepRejected
 from splitserve.rpc.connection import RemoteError
 from splitserve.tensor.cpu import CpuDevice
 from splitserve.worker import scrubber

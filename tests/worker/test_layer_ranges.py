@@ -6,17 +6,11 @@ from msgspec.structs import replace
 
 from splitserve.protocol import inventory
 from splitserve.protocol.inventory import ListBlocks
-from splitserve.protocol.worker import (
-    BLOCK_STATE,
-    AssignLayers,
-    BlobSpec,
-    BufferSpec,
-    Configure,
-    FetchBlocks,
-    KvTarget,
-    Poll,
-    RejectionCode,
-)
+from splitserve.protocol.worker.blocks import BLOCK_STATE, FetchBlocks
+from splitserve.protocol.worker.connection import Configure, KvTarget
+from splitserve.protocol.worker.layers import AssignLayers, BlobSpec, BufferSpec
+from splitserve.protocol.worker.reports import Poll
+from splitserve.protocol.worker.steps import RejectionCode
 from splitserve.tensor.device import KvLayout
 from splitserve.worker.layers.assignment import LayerDefinition, count_fitting_layers
 from tests.worker.core_harness import (

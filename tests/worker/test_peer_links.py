@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from splitserve.protocol.peer import Ping, ToWorker
-from splitserve.protocol.worker import Member
+from splitserve.protocol.worker.connection import Member
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.worker import peers
 

@@ -8,8 +8,11 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from splitserve.model.reference import Reference
+from splitserve.protocol.message import pack_records
 from splitserve.protocol.peer import KV_RANGE, KvAppend, KvPayload
-from splitserve.protocol.worker import SEGMENT, Done, FetchBlocks, pack_records
+from splitserve.protocol.worker.blocks import FetchBlocks
+from splitserve.protocol.worker.device import Done
+from splitserve.protocol.worker.steps import SEGMENT
 from splitserve.rpc.connection import RemoteError
 from tests.helpers import flip_bit
 from tests.worker.core_harness import create_chain, create_step, list_keys

@@ -7,7 +7,8 @@ import time
 
 import pytest
 
-from splitserve.protocol.worker import AllocateBuffer, GetTensor, StepResult
+from splitserve.protocol.worker.device import AllocateBuffer, GetTensor
+from splitserve.protocol.worker.steps import StepResult
 from splitserve.tensor.self_test import EXPECTED_DIGEST
 from splitserve.worker.weights.blob_store import BLOB_DIRECTORY
 from tests.helpers import TIMEOUT_S

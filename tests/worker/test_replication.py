@@ -4,14 +4,9 @@ import random
 import pytest
 
 from splitserve.protocol.peer import KvAppend, KvRead, KvReadReply
-from splitserve.protocol.worker import (
-    AssignLayers,
-    BlockCopy,
-    CopyBlocks,
-    DropBlocks,
-    FetchBlocks,
-    StepResult,
-)
+from splitserve.protocol.worker.blocks import BlockCopy, CopyBlocks, DropBlocks, FetchBlocks
+from splitserve.protocol.worker.layers import AssignLayers
+from splitserve.protocol.worker.steps import StepResult
 from splitserve.rpc import pacing
 from splitserve.tensor.device import KvLayout
 from splitserve.worker.replication.stream import ACK_INTERVAL_BYTES, MIN_WINDOW_BYTES

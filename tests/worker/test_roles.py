@@ -5,22 +5,19 @@ import asyncio
 import pytest
 
 from splitserve.protocol.peer import ToWorker
-from splitserve.protocol.worker import (
+from splitserve.protocol.worker.blocks import DropBlocks
+from splitserve.protocol.worker.connection import AttachScheduler, CheckLiveness, Hello
+from splitserve.protocol.worker.device import (
     AllocateBuffer,
-    AttachScheduler,
-    CheckLiveness,
     CopyTensor,
-    DefineLayer,
     Done,
-    DropBlocks,
     FreeBuffer,
     GetTensor,
-    Hello,
     LoadBlob,
-    Poll,
-    SetKvPool,
     SetTensor,
 )
+from splitserve.protocol.worker.layers import DefineLayer, SetKvPool
+from splitserve.protocol.worker.reports import Poll
 from splitserve.rpc.connection import RemoteError, RepliesOnly
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.frame import FrameDecoder

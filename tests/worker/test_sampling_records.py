@@ -5,7 +5,7 @@ import zlib
 import pytest
 from msgspec.structs import replace
 
-from splitserve.protocol.worker import RejectionCode, SamplingDelta, StepRejected
+from splitserve.protocol.worker.steps import RejectionCode, SamplingDelta, StepRejected
 from splitserve.worker.execution import sampling_records
 from tests.worker.core_harness import FakeNetwork, create_chain, create_step
 

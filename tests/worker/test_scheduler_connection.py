@@ -1,7 +1,9 @@
 import pytest
 from msgspec.structs import replace
 
-from splitserve.protocol.worker import AttachScheduler, Hello, Poll, SetKvPool
+from splitserve.protocol.worker.connection import AttachScheduler, Hello
+from splitserve.protocol.worker.layers import SetKvPool
+from splitserve.protocol.worker.reports import Poll
 from splitserve.rpc.connection import RemoteError
 from splitserve.tensor.device import KvLayout
 from tests.helpers import wait_until

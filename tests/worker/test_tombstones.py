@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from splitserve.protocol.ids import generate_ids
-from splitserve.protocol.worker import BlockCopy, CopyBlocks, DropBlocks, StepRejected
+from splitserve.protocol.worker.blocks import BlockCopy, CopyBlocks, DropBlocks
+from splitserve.protocol.worker.steps import StepRejected
 from tests.worker.core_harness import (
     FakeNetwork,
     compute_reference,

@@ -19,7 +19,7 @@ from splitserve.placement.failure_domains import order_workers
 from splitserve.placement.layout import Assignment, Placement
 from splitserve.placement.planner import plan_layouts, plan_placement
 from splitserve.placement.resources import WorkerSpec
-from splitserve.protocol.worker import Hello, WorkerInfo
+from splitserve.protocol.worker.connection import Hello, WorkerInfo
 from splitserve.rpc.connection import RemoteError, RepliesOnly
 from splitserve.rpc.endpoint import Endpoint, describe_os_error
 

@@ -22,7 +22,7 @@ from splitserve.model.loader import Model
 from splitserve.protocol.ids import StaleTermError
 from splitserve.protocol.nodes import NodeStatus
 from splitserve.protocol.session import Announcement, ClusterStatus, FromGateway, ListSessions
-from splitserve.protocol.worker import FromWorker
+from splitserve.protocol.worker.unions import FromWorker
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.pool import PooledEndpoint
 from splitserve.tokenlog.commit_queue import LOG_OUTAGE

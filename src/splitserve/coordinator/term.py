@@ -19,7 +19,7 @@ from splitserve.membership.provisioning.worker_client import ClientContext, Work
 from splitserve.protocol.ids import StaleTermError
 from splitserve.protocol.scheduler import GroupEvent, ShadowStatus, StartGroup
 from splitserve.protocol.session import ListSessions, Refused, SessionRequest
-from splitserve.protocol.worker import Hello
+from splitserve.protocol.worker.connection import Hello
 from splitserve.sessions.effects import CheckTags, LoadSession, LoadTags, SendToGateway
 from splitserve.tokenlog.election import Election
 from splitserve.tokenlog.log import TokenLog

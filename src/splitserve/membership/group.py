@@ -12,7 +12,7 @@ from splitserve.protocol.scheduler import (
     RemoveMember,
     UpdateMember,
 )
-from splitserve.protocol.worker import AttachScheduler, Configure, KvTarget, Member
+from splitserve.protocol.worker.connection import AttachScheduler, Configure, KvTarget, Member
 
 
 class Group:

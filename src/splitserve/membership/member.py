@@ -10,7 +10,7 @@ from splitserve.membership.worker import Worker
 from splitserve.placement.layout import Assignment
 from splitserve.placement.topology import Slot
 from splitserve.protocol.scheduler import Health, MemberStatus
-from splitserve.protocol.worker import Configure
+from splitserve.protocol.worker.connection import Configure
 
 
 class MemberState(Enum):

@@ -3,8 +3,8 @@
 It changes nothing, so it needs a coordinator's certificate but no `Hello`.
 """
 
-from splitserve.protocol.message import Message
-from splitserve.protocol.worker import BlockHeader, Unsigned
+from splitserve.protocol.message import Message, Unsigned
+from splitserve.protocol.worker.blocks import BlockHeader
 
 # A whole inventory in one frame would block the worker's link for longer than a token takes.
 MAX_LISTED_BLOCKS = 256

@@ -3,23 +3,14 @@
 import numpy as np
 
 from splitserve.protocol.inventory import ListBlocks
-from splitserve.protocol.message import Message
+from splitserve.protocol.message import Message, Record
 from splitserve.protocol.nodes import DescribeNode
-from splitserve.protocol.worker import (
-    AttachScheduler,
-    BlockHeader,
-    CheckLiveness,
-    ControlMessage,
-    Data,
-    DeviceCommand,
-    Done,
-    Hello,
-    LayerRange,
-    ReadBlob,
-    Record,
-    Step,
-    StepResult,
-)
+from splitserve.protocol.worker.blocks import BlockHeader
+from splitserve.protocol.worker.connection import AttachScheduler, CheckLiveness, Hello
+from splitserve.protocol.worker.device import Data, Done, ReadBlob
+from splitserve.protocol.worker.layers import LayerRange
+from splitserve.protocol.worker.steps import Step, StepResult
+from splitserve.protocol.worker.unions import ControlMessage, DeviceCommand
 
 KV_RANGE = np.dtype(
     [("block", "<i4"), ("generation", "<i8"), ("offset", "<i2"), ("token_count", "<i2")]

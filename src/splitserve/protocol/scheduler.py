@@ -14,7 +14,7 @@ from splitserve.placement.layout import Assignment, Placement
 from splitserve.placement.topology import Slot
 from splitserve.protocol.message import Message
 from splitserve.protocol.session import FinishReason, SessionRequest, WorkerState
-from splitserve.protocol.worker import AttachScheduler, Configure
+from splitserve.protocol.worker.connection import AttachScheduler, Configure
 from splitserve.settings import Settings
 
 # Coordinator to group

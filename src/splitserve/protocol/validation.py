@@ -6,16 +6,12 @@ import numpy as np
 
 from splitserve.protocol.inventory import BlockList
 from splitserve.protocol.session import SessionRequest
-from splitserve.protocol.worker import (
-    BLOCK_STATE,
-    TRACE_DIGEST_SIZE,
-    Report,
-    Residency,
-    StepRejected,
-    StepResult,
-    TierReply,
-    WorkerEvent,
-)
+from splitserve.protocol.worker.blocks import BLOCK_STATE
+from splitserve.protocol.worker.layers import Residency
+from splitserve.protocol.worker.reports import Report
+from splitserve.protocol.worker.steps import TRACE_DIGEST_SIZE, StepRejected, StepResult
+from splitserve.protocol.worker.tier import TierReply
+from splitserve.protocol.worker.unions import WorkerEvent
 from splitserve.tensor.grammar import MAX_GRAMMAR_BYTES
 from splitserve.tensor.sampling import MAX_LOGIT_BIASES, MAX_TOP_LOGPROBS, SamplingParams
 

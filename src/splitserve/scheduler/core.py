@@ -11,7 +11,9 @@ from collections import Counter
 from splitserve.clock import Clock, IntervalTimer
 from splitserve.protocol import scheduler as messages
 from splitserve.protocol.validation import ModelLimits, validate_worker_event
-from splitserve.protocol.worker import RejectionCode, Report, StepRejected, StepResult, TierReply
+from splitserve.protocol.worker.reports import Report
+from splitserve.protocol.worker.steps import RejectionCode, StepRejected, StepResult
+from splitserve.protocol.worker.tier import TierReply
 from splitserve.rpc.frame import Envelope
 from splitserve.scheduler import interface as events
 from splitserve.scheduler.assignments import AssignmentTable

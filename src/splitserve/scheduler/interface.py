@@ -3,7 +3,8 @@
 from dataclasses import dataclass
 
 from splitserve.protocol.scheduler import CommandBatch, GroupEvent
-from splitserve.protocol.worker import AttachScheduler, ControlMessage
+from splitserve.protocol.worker.connection import AttachScheduler
+from splitserve.protocol.worker.unions import ControlMessage
 from splitserve.rpc.frame import Envelope
 
 # Events

@@ -8,7 +8,7 @@ import numpy as np
 from splitserve.placement.layout import Placement
 from splitserve.placement.topology import ReplicaId
 from splitserve.protocol.scheduler import Health, UpdateMember
-from splitserve.protocol.worker import Residency
+from splitserve.protocol.worker.layers import Residency
 from splitserve.scheduler.health.degradation import DegradationMonitor
 from splitserve.scheduler.health.failure_detector import FailureDetector
 from splitserve.scheduler.kv.inventory import KvInventory

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 
 from splitserve.placement.routes import WorkerRoute
 from splitserve.placement.topology import Route
-from splitserve.protocol.worker import Report
+from splitserve.protocol.worker.reports import Report
 from splitserve.scheduler.router import Router
 
 ListActiveRoutes = Callable[[], Iterable[WorkerRoute]]  # The routes that have a sequence or a step.

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from functools import partial
 
 from splitserve.clock import Clock
-from splitserve.protocol.worker import MaskStatus, StepResult
+from splitserve.protocol.worker.steps import MaskStatus, StepResult
 from splitserve.scheduler.assignments import AssignmentTable
 from splitserve.scheduler.batching.budget import StepBudget
 from splitserve.scheduler.batching.depth import PipelineDepth

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from splitserve.placement.topology import Route
 from splitserve.protocol.session import FinishReason, SessionRequest
-from splitserve.protocol.worker import BlockHeader
+from splitserve.protocol.worker.blocks import BlockHeader
 
 
 @dataclass(slots=True, eq=False)

@@ -19,7 +19,9 @@ from splitserve.protocol.scheduler import (
     ToGroup,
 )
 from splitserve.protocol.validation import InvalidMessageError
-from splitserve.protocol.worker import AttachScheduler, ControlMessage, Done, WorkerEvent
+from splitserve.protocol.worker.connection import AttachScheduler
+from splitserve.protocol.worker.device import Done
+from splitserve.protocol.worker.unions import ControlMessage, WorkerEvent
 from splitserve.rpc.connection import Connection, RemoteError
 from splitserve.rpc.frame import Envelope
 from splitserve.rpc.pool import PooledEndpoint

@@ -13,7 +13,7 @@ from enum import Enum, auto
 from splitserve.placement.routes import list_stages
 from splitserve.placement.topology import Route
 from splitserve.protocol.validation import InvalidMessageError, validate_logprobs
-from splitserve.protocol.worker import ChainedStep, Step, StepRejected, StepResult
+from splitserve.protocol.worker.steps import ChainedStep, Step, StepRejected, StepResult
 from splitserve.scheduler.batching.pipeline import Chunk, PendingOutput
 from splitserve.scheduler.sequence import Output
 

@@ -4,7 +4,9 @@ from collections import deque
 from typing import NamedTuple
 
 from splitserve.protocol.scheduler import UpdateMember
-from splitserve.protocol.worker import ControlMessage, Report, Residency
+from splitserve.protocol.worker.layers import Residency
+from splitserve.protocol.worker.reports import Report
+from splitserve.protocol.worker.unions import ControlMessage
 from splitserve.rpc.frame import Envelope
 from splitserve.scheduler.interface import ConnectWorker, Effect, ReleaseWorker, SendToWorker
 

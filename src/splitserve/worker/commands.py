@@ -6,23 +6,25 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
 
-from splitserve.protocol.worker import (
+from splitserve.protocol.worker.device import (
     AllocateBuffer,
-    AwaitLayers,
     CopyTensor,
     Data,
-    DefineLayer,
-    DeviceCommand,
     Done,
     FreeBuffer,
     GetTensor,
     LoadBlob,
-    LoadProgress,
     ReadBlob,
-    Residency,
-    SetKvPool,
     SetTensor,
 )
+from splitserve.protocol.worker.layers import (
+    AwaitLayers,
+    DefineLayer,
+    LoadProgress,
+    Residency,
+    SetKvPool,
+)
+from splitserve.protocol.worker.unions import DeviceCommand
 from splitserve.rpc.connection import Connection
 from splitserve.tensor.device import Device, KvLayout
 from splitserve.tensor.graph import hash_graph

@@ -6,20 +6,11 @@ from collections.abc import Iterator
 from splitserve.protocol.ids import get_term
 from splitserve.protocol.inventory import MAX_LISTED_BLOCKS, BlockList, ListBlocks
 from splitserve.protocol.peer import PeerMessage, Ping
-from splitserve.protocol.worker import (
-    AssignLayers,
-    ChainedStep,
-    Configure,
-    CopyBlocks,
-    DropBlocks,
-    FetchBlocks,
-    Hello,
-    Poll,
-    Report,
-    Scrub,
-    Step,
-    StepResult,
-)
+from splitserve.protocol.worker.blocks import CopyBlocks, DropBlocks, FetchBlocks, Scrub
+from splitserve.protocol.worker.connection import Configure, Hello
+from splitserve.protocol.worker.layers import AssignLayers
+from splitserve.protocol.worker.reports import Poll, Report
+from splitserve.protocol.worker.steps import ChainedStep, Step, StepResult
 from splitserve.tensor.device import KvLayout
 from splitserve.worker.execution.step_queue import StepQueue
 from splitserve.worker.fencing import FencingState

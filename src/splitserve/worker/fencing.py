@@ -3,7 +3,8 @@
 from msgspec.structs import replace
 
 from splitserve.protocol.ids import StaleTermError
-from splitserve.protocol.worker import AttachScheduler, Configure, Hello, Member, Step
+from splitserve.protocol.worker.connection import AttachScheduler, Configure, Hello, Member
+from splitserve.protocol.worker.steps import Step
 from splitserve.worker.interface import CommandError, Origin
 
 _UNCONFIGURED = Configure(

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitserve.protocol.peer import PeerMessage
-from splitserve.protocol.worker import ControlMessage, WorkerEvent
+from splitserve.protocol.worker.unions import ControlMessage, WorkerEvent
 from splitserve.tensor.device import Batch, DeviceError
 from splitserve.tensor.grammar import Matcher
 

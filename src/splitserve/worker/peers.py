@@ -4,7 +4,8 @@ import asyncio
 from collections.abc import Iterable
 
 from splitserve.protocol.peer import PeerMessage
-from splitserve.protocol.worker import GetTensor, Member
+from splitserve.protocol.worker.connection import Member
+from splitserve.protocol.worker.device import GetTensor
 from splitserve.rpc.connection import Connection
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.frame import Envelope

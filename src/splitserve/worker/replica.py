@@ -3,7 +3,9 @@
 from msgspec.structs import replace
 
 from splitserve.protocol.peer import KvAck, KvAppend, KvPayload, KvRead, KvReadReply
-from splitserve.protocol.worker import BlockCommand, CopyBlocks, DropBlocks, FetchBlocks, Member
+from splitserve.protocol.worker.blocks import CopyBlocks, DropBlocks, FetchBlocks
+from splitserve.protocol.worker.connection import Member
+from splitserve.protocol.worker.unions import BlockCommand
 from splitserve.rpc.pacing import MAX_REQUEST_BYTES
 from splitserve.worker.fencing import FencingState
 from splitserve.worker.interface import (

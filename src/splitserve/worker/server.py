@@ -13,24 +13,24 @@ from splitserve.protocol.inventory import ListBlocks
 from splitserve.protocol.message import Message
 from splitserve.protocol.nodes import DescribeNode, NodeDescription
 from splitserve.protocol.peer import PeerMessage, ToWorker
-from splitserve.protocol.worker import (
+from splitserve.protocol.worker.blocks import Scrub
+from splitserve.protocol.worker.connection import (
     AttachScheduler,
     CheckLiveness,
     Configure,
-    ControlMessage,
-    DeviceCommand,
-    Done,
-    GetTensor,
     Hello,
-    ReadBlob,
-    Report,
-    Scrub,
-    SetKvPool,
     Stopping,
     TermRefused,
+    WorkerInfo,
+)
+from splitserve.protocol.worker.device import Done, GetTensor, ReadBlob
+from splitserve.protocol.worker.layers import SetKvPool
+from splitserve.protocol.worker.reports import Report
+from splitserve.protocol.worker.unions import (
+    ControlMessage,
+    DeviceCommand,
     TierCommand,
     WorkerEvent,
-    WorkerInfo,
 )
 from splitserve.rpc.address import format_address
 from splitserve.rpc.connection import Connection, RemoteError

@@ -7,7 +7,7 @@ from collections import defaultdict, deque
 from collections.abc import Sequence
 from typing import NoReturn
 
-from splitserve.protocol.worker import CheckLiveness
+from splitserve.protocol.worker.connection import CheckLiveness
 from splitserve.rpc.connection import RemoteError
 from splitserve.rpc.pool import PooledEndpoint
 

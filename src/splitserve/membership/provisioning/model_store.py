@@ -7,7 +7,7 @@ from splitserve.model.loader import Model
 from splitserve.model.shard import Blob, Shard, WeightBuffer
 from splitserve.placement.layout import Placement
 from splitserve.placement.resources import ShardSize
-from splitserve.protocol.worker import BlobSpec, BufferSpec, DefineLayer
+from splitserve.protocol.worker.layers import BlobSpec, BufferSpec, DefineLayer
 from splitserve.tensor.device import BLOCK_SIZE
 
 # The C allocator keeps about one freed blob per thread that has read one.

@@ -7,17 +7,9 @@ from splitserve.errors import UserError
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.model.shard import Blob, Shard
 from splitserve.protocol.ids import StaleTermError
-from splitserve.protocol.worker import (
-    AssignLayers,
-    AwaitLayers,
-    FreeBuffer,
-    Hello,
-    LoadBlob,
-    LoadProgress,
-    SetKvPool,
-    TermRefused,
-    WorkerInfo,
-)
+from splitserve.protocol.worker.connection import Hello, TermRefused, WorkerInfo
+from splitserve.protocol.worker.device import FreeBuffer, LoadBlob
+from splitserve.protocol.worker.layers import AssignLayers, AwaitLayers, LoadProgress, SetKvPool
 from splitserve.rpc.connection import Connection
 from splitserve.tensor.device import KvLayout
 from splitserve.tensor.self_test import EXPECTED_DIGEST

@@ -14,7 +14,9 @@ from splitserve.membership import effects, events
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.membership.provisioning.remote_device import DefectiveWorkerError, RemoteDevice
 from splitserve.model.shard import Shard
-from splitserve.protocol.worker import AssignLayers, Data, Hello, ReadBlob, Stopping, WorkerInfo
+from splitserve.protocol.worker.connection import Hello, Stopping, WorkerInfo
+from splitserve.protocol.worker.device import Data, ReadBlob
+from splitserve.protocol.worker.layers import AssignLayers
 from splitserve.rpc.connection import Connection, RemoteError
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.frame import Envelope

@@ -9,7 +9,7 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from splitserve.clock import Clock, IntervalTimer
-from splitserve.protocol.worker import Report
+from splitserve.protocol.worker.reports import Report
 
 ADJUSTMENT_INTERVAL_S = 0.5
 TARGET_LOAD = 1.15

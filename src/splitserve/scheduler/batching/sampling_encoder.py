@@ -5,7 +5,7 @@ import zlib
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from splitserve.protocol.worker import ConstraintDelta, SamplingDelta
+from splitserve.protocol.worker.steps import ConstraintDelta, SamplingDelta
 from splitserve.scheduler.sequence import Sequence
 
 

@@ -3,7 +3,8 @@
 from array import array
 
 from splitserve.protocol.ids import generate_ids
-from splitserve.protocol.worker import SEGMENT, SamplingDelta, Step, pack_records
+from splitserve.protocol.message import pack_records
+from splitserve.protocol.worker.steps import SEGMENT, SamplingDelta, Step
 from splitserve.scheduler.batching.pipeline import Chunk
 
 

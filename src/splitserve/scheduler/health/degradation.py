@@ -12,7 +12,7 @@ from enum import Enum, auto
 from splitserve.clock import Clock
 from splitserve.placement.routes import WorkerRoute
 from splitserve.placement.topology import get_worker_ids
-from splitserve.protocol.worker import Report
+from splitserve.protocol.worker.reports import Report
 from splitserve.scheduler.health.avoidance import AvoidancePolicy
 from splitserve.scheduler.health.failure_detector import Link
 from splitserve.scheduler.health.latency import Excess, LatencyTable

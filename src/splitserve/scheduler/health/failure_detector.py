@@ -10,7 +10,7 @@ import statistics
 
 from splitserve.clock import Clock
 from splitserve.protocol.scheduler import Health
-from splitserve.protocol.worker import Poll, Report
+from splitserve.protocol.worker.reports import Poll, Report
 from splitserve.scheduler.health.estimators import (
     DurationEstimate,
     HealthState,

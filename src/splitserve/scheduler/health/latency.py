@@ -11,7 +11,7 @@ from typing import Generic, NamedTuple, TypeVar
 from splitserve.clock import Clock
 from splitserve.placement.layout import Placement
 from splitserve.placement.routes import WorkerRoute, list_stages
-from splitserve.protocol.worker import FinishedStep, Report
+from splitserve.protocol.worker.reports import FinishedStep, Report
 from splitserve.scheduler.health.failure_detector import Link
 
 MIN_SAMPLE_COUNT = 3

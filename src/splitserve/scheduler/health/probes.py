@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from splitserve.clock import Clock, IntervalTimer
 from splitserve.placement.topology import Route, get_worker_ids
 from splitserve.protocol.session import SessionRequest
-from splitserve.protocol.worker import Step
+from splitserve.protocol.worker.steps import Step
 from splitserve.scheduler.batching.pipeline import Chunk, Cursor
 from splitserve.scheduler.batching.step_builder import StepBuilder
 from splitserve.scheduler.interface import SendToWorker

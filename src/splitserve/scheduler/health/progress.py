@@ -5,7 +5,7 @@ single worker or link is down then. See journal/progress-and-failed-steps.md.
 """
 
 from splitserve.clock import Clock
-from splitserve.protocol.worker import Report
+from splitserve.protocol.worker.reports import Report
 
 LATENCY_FACTOR = 4
 DEVICE_TIME_FACTOR = 8  # Per stage. A step may queue behind abandoned steps on each device.

@@ -7,7 +7,8 @@ from itertools import takewhile
 
 from splitserve.placement.headroom import count_required_blocks
 from splitserve.protocol.scheduler import BlocksRecovered
-from splitserve.protocol.worker import NO_BLOCK, BlockCopy, BlockHeader, KeyedBlock
+from splitserve.protocol.worker.blocks import NO_BLOCK, BlockCopy, BlockHeader
+from splitserve.protocol.worker.tier import KeyedBlock
 from splitserve.scheduler.kv.identity import (
     GenerationCounter,
     compute_block_keys,

@@ -10,7 +10,7 @@ import msgspec
 from blake3 import blake3
 
 from splitserve.protocol.ids import generate_ids
-from splitserve.protocol.worker import BLOCK_KEY_SIZE, KeyedBlock
+from splitserve.protocol.worker.tier import BLOCK_KEY_SIZE, KeyedBlock
 from splitserve.scheduler.sequence import Block, Sequence
 
 CONTENT_DIGEST_SIZE = 16

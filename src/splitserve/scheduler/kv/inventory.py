@@ -10,7 +10,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitserve.placement.topology import ReplicaId, Route
-from splitserve.protocol.worker import BLOCK_STATE, SEGMENT, BlockCopy, DropBlocks, LayerRange
+from splitserve.protocol.worker.blocks import BLOCK_STATE, BlockCopy, DropBlocks
+from splitserve.protocol.worker.layers import LayerRange
+from splitserve.protocol.worker.steps import SEGMENT
 from splitserve.scheduler.sequence import Block
 
 

@@ -2,13 +2,7 @@
 
 from splitserve.placement.topology import Route
 from splitserve.protocol.scheduler import BlocksRecovered, StartGroup
-from splitserve.protocol.worker import (
-    BlockCopy,
-    BlockHeader,
-    CopyBlocks,
-    DropBlocks,
-    Scrub,
-)
+from splitserve.protocol.worker.blocks import BlockCopy, BlockHeader, CopyBlocks, DropBlocks, Scrub
 from splitserve.scheduler.kv.identity import GenerationCounter
 from splitserve.scheduler.kv.prefix_index import PrefixMatch
 from splitserve.scheduler.kv.recovery import BlockRecovery

@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterable
 import numpy as np
 
 from splitserve.protocol.inventory import BlockList, ListBlocks
-from splitserve.protocol.worker import BLOCK_STATE, BlockHeader
+from splitserve.protocol.worker.blocks import BLOCK_STATE, BlockHeader
 
 
 class WorkerMirror:

@@ -11,7 +11,9 @@ from msgspec.structs import replace
 from splitserve.placement.layout import Placement
 from splitserve.protocol.inventory import BlockList, ListBlocks
 from splitserve.protocol.scheduler import BlocksRecovered
-from splitserve.protocol.worker import AttachScheduler, BlockHeader, Report
+from splitserve.protocol.worker.blocks import BlockHeader
+from splitserve.protocol.worker.connection import AttachScheduler
+from splitserve.protocol.worker.reports import Report
 from splitserve.scheduler.kv.block_manager import BlockManager
 from splitserve.scheduler.kv.identity import GenerationCounter
 from splitserve.scheduler.kv.inventory import KvInventory

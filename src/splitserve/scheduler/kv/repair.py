@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from splitserve.placement.replication import ReplicationPolicy
 from splitserve.placement.topology import ReplicaId
-from splitserve.protocol.worker import FetchBlocks
+from splitserve.protocol.worker.blocks import FetchBlocks
 from splitserve.scheduler.cursors import CursorTable
 from splitserve.scheduler.interface import SendToWorker
 from splitserve.scheduler.kv.block_manager import BlockManager

@@ -17,7 +17,8 @@ from splitserve.placement.ring import (
 from splitserve.placement.routes import WorkerRoute, list_stages
 from splitserve.placement.topology import ReplicaId
 from splitserve.protocol.scheduler import Health, UpdateMember
-from splitserve.protocol.worker import AssignLayers, Report
+from splitserve.protocol.worker.layers import AssignLayers
+from splitserve.protocol.worker.reports import Report
 from splitserve.scheduler.health.degradation import DegradationMonitor
 from splitserve.scheduler.health.failure_detector import URGENT_POLL_INTERVAL_S, FailureDetector
 from splitserve.scheduler.kv.inventory import KvInventory

@@ -6,7 +6,8 @@ from dataclasses import dataclass, field
 from splitserve.clock import Clock
 from splitserve.protocol.ids import generate_ids
 from splitserve.protocol.scheduler import Health
-from splitserve.protocol.worker import EraseChains, TierCommand, TierReply
+from splitserve.protocol.worker.tier import EraseChains, TierReply
+from splitserve.protocol.worker.unions import TierCommand
 from splitserve.scheduler.health.failure_detector import FailureDetector
 from splitserve.scheduler.workers import WorkerTable
 

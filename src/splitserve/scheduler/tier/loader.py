@@ -7,7 +7,7 @@ takeover or a replaced disk needs no recovery.
 from collections.abc import Callable
 from functools import partial
 
-from splitserve.protocol.worker import LoadChain
+from splitserve.protocol.worker.tier import LoadChain
 from splitserve.scheduler.kv.block_manager import BlockManager
 from splitserve.scheduler.kv.inventory import KvInventory
 from splitserve.scheduler.sequence import Sequence

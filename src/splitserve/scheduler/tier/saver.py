@@ -11,7 +11,7 @@ from itertools import takewhile
 
 from splitserve.clock import Clock
 from splitserve.placement.layout import Placement
-from splitserve.protocol.worker import SaveChain
+from splitserve.protocol.worker.tier import SaveChain
 from splitserve.scheduler.kv.block_manager import BlockManager
 from splitserve.scheduler.sequence import Block, Sequence
 from splitserve.scheduler.tier.client import TierClient

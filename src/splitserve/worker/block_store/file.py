@@ -20,7 +20,7 @@ import msgspec
 import numpy as np
 from xxhash import xxh3_64_intdigest, xxh3_128_digest
 
-from splitserve.protocol.worker import BlockHeader
+from splitserve.protocol.worker.blocks import BlockHeader
 from splitserve.tensor.device import Blocks, KvLayout
 from splitserve.tensor.layout import round_up
 from splitserve.worker.disk.monitor import DiskMonitor

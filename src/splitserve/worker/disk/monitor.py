@@ -8,7 +8,7 @@ import time
 from collections import deque
 from collections.abc import Iterator
 
-from splitserve.protocol.worker import DiskStatus
+from splitserve.protocol.worker.reports import DiskStatus
 from splitserve.worker.disk.throttle import DiskThrottle
 
 logger = logging.getLogger(__name__)

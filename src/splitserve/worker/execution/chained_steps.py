@@ -4,7 +4,7 @@ import contextlib
 from functools import reduce
 from typing import TypeVar
 
-from splitserve.protocol.worker import ChainedStep, Step, StepResult
+from splitserve.protocol.worker.steps import ChainedStep, Step, StepResult
 
 # An entry is needed for a few step times. Losing one delays a step, or runs it twice.
 MAX_ENTRIES = 64

@@ -10,7 +10,7 @@ from collections import OrderedDict
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
-from splitserve.protocol.worker import ConstraintDelta, MaskStatus
+from splitserve.protocol.worker.steps import ConstraintDelta, MaskStatus
 from splitserve.tensor.device import Batch
 from splitserve.worker.execution.sampling_records import EXPIRY_S, decompress_record
 from splitserve.worker.interface import (

@@ -4,7 +4,7 @@ import zlib
 from collections import OrderedDict
 from collections.abc import Iterable
 
-from splitserve.protocol.worker import SamplingDelta
+from splitserve.protocol.worker.steps import SamplingDelta
 from splitserve.worker.kv.step_plan import StepRejectedError
 
 MAX_RECORD_BYTES = 4 * 2**20

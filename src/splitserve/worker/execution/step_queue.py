@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_digest
 
 from splitserve.protocol.peer import Ping
-from splitserve.protocol.worker import (
+from splitserve.protocol.worker.reports import FinishedStep
+from splitserve.protocol.worker.steps import (
     ChainedStep,
-    FinishedStep,
     RejectionCode,
     Step,
     StepRejected,

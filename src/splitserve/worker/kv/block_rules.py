@@ -15,7 +15,8 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_hexdigest
 
 from splitserve.protocol.peer import KV_RANGE
-from splitserve.protocol.worker import BLOCK_STATE, NO_BLOCK, SEGMENT
+from splitserve.protocol.worker.blocks import BLOCK_STATE, NO_BLOCK
+from splitserve.protocol.worker.steps import SEGMENT
 from splitserve.tensor.kernels.compiler import lock_compilation
 
 BLOCK = np.dtype(

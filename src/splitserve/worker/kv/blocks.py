@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
-from splitserve.protocol.worker import NO_BLOCK, BlockHeader
+from splitserve.protocol.worker.blocks import NO_BLOCK, BlockHeader
 from splitserve.tensor.device import Blocks, KvLayout
 from splitserve.worker.kv import block_rules
 from splitserve.worker.kv.block_rules import BLOCK, Indices, Lengths

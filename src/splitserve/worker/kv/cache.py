@@ -13,8 +13,10 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
+from splitserve.protocol.message import pack_records
 from splitserve.protocol.peer import KV_RANGE, KvPayload
-from splitserve.protocol.worker import BlockCopy, BlockHeader, LayerRange, pack_records
+from splitserve.protocol.worker.blocks import BlockCopy, BlockHeader
+from splitserve.protocol.worker.layers import LayerRange
 from splitserve.tensor.device import KvLayout
 from splitserve.worker.interface import KvStorage
 from splitserve.worker.kv import block_rules

@@ -5,7 +5,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from splitserve.protocol.worker import SEGMENT, BlockHeader, Step
+from splitserve.protocol.worker.blocks import BlockHeader
+from splitserve.protocol.worker.steps import SEGMENT, Step
 from splitserve.tensor.device import Batch
 from splitserve.worker.kv import block_rules
 from splitserve.worker.kv.block_rules import Failure, Indices

@@ -1,6 +1,6 @@
 """Remembers dropped generations, so that a late frame cannot restore deleted KV."""
 
-from splitserve.protocol.worker import BlockHeader
+from splitserve.protocol.worker.blocks import BlockHeader
 
 
 class Tombstones:

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
-from splitserve.protocol.worker import AssignLayers, BufferSpec, Residency
+from splitserve.protocol.worker.layers import AssignLayers, BufferSpec, Residency
 from splitserve.tensor.device import KvLayout
 
 

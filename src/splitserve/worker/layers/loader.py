@@ -12,7 +12,7 @@ from collections.abc import Callable, Coroutine, Hashable, Iterator
 from functools import partial
 from typing import Any, NoReturn
 
-from splitserve.protocol.worker import BufferSpec, LoadProgress, Residency
+from splitserve.protocol.worker.layers import BufferSpec, LoadProgress, Residency
 from splitserve.rpc.connection import RemoteError
 from splitserve.tensor.device import Device, DeviceError
 from splitserve.worker.block_store.pager import Pager

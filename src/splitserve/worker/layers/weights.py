@@ -6,7 +6,8 @@ from collections.abc import Callable, Iterable, Iterator
 import numpy as np
 
 from splitserve.errors import get_first_error
-from splitserve.protocol.worker import BufferSpec, LoadBlob
+from splitserve.protocol.worker.device import LoadBlob
+from splitserve.protocol.worker.layers import BufferSpec
 from splitserve.rpc.connection import Connection
 from splitserve.worker.interface import CommandError
 from splitserve.worker.weights.blob_loader import BlobLoader

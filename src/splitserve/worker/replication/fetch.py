@@ -11,8 +11,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from splitserve.protocol.message import pack_records
 from splitserve.protocol.peer import KV_RANGE, KvRead, KvReadReply
-from splitserve.protocol.worker import Member, pack_records
+from splitserve.protocol.worker.connection import Member
 from splitserve.rpc.pacing import BulkPacer, PacedRequest
 from splitserve.worker.interface import (
     Effect,

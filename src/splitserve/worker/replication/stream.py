@@ -10,8 +10,9 @@ from collections.abc import Iterable, Iterator, Mapping
 
 import numpy as np
 
+from splitserve.protocol.message import pack_records
 from splitserve.protocol.peer import KV_RANGE, KvAppend, KvPayload
-from splitserve.protocol.worker import KvTarget, Member, pack_records
+from splitserve.protocol.worker.connection import KvTarget, Member
 from splitserve.worker.interface import (
     Effect,
     SendToPeer,

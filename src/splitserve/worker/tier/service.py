@@ -6,14 +6,8 @@ from concurrent.futures import Executor
 from functools import partial
 from typing import NamedTuple, TypeVar
 
-from splitserve.protocol.worker import (
-    EraseChains,
-    KeyedBlock,
-    LoadChain,
-    SaveChain,
-    TierCommand,
-    TierReply,
-)
+from splitserve.protocol.worker.tier import EraseChains, KeyedBlock, LoadChain, SaveChain, TierReply
+from splitserve.protocol.worker.unions import TierCommand
 from splitserve.worker.core import TICK_INTERVAL_S
 from splitserve.worker.interface import CHUNK_BYTES
 from splitserve.worker.kv.cache import KvCache

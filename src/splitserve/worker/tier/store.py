@@ -14,7 +14,7 @@ from pathlib import Path
 
 from xxhash import xxh3_64_digest, xxh3_64_intdigest, xxh3_128_hexdigest
 
-from splitserve.protocol.worker import BLOCK_KEY_SIZE
+from splitserve.protocol.worker.tier import BLOCK_KEY_SIZE
 from splitserve.worker.disk.monitor import DiskMonitor
 
 TIER_DIRECTORY = "kv-tier"  # The same for every version, so none is left behind.

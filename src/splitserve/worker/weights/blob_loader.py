@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import NoReturn
 from weakref import WeakValueDictionary
 
-from splitserve.protocol.worker import LoadBlob, ReadBlob
+from splitserve.protocol.worker.device import LoadBlob, ReadBlob
 from splitserve.rpc.connection import Connection
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.tensor.device import Device, DeviceError

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from splitserve.protocol.worker import Data, ReadBlob
+from splitserve.protocol.worker.device import Data, ReadBlob
 from splitserve.rpc.connection import Connection
 from splitserve.rpc.pacing import BulkPacer, PacedRequest
 from splitserve.worker.interface import CommandError

@@ -1,0 +1,71 @@
+"""The identity and state of KV blocks, and the one-way commands that change them."""
+
+import numpy as np
+
+from splitserve.protocol.message import Message, Record
+from splitserve.protocol.worker.layers import LayerRange
+
+NO_BLOCK = -1
+
+# A block has one record for each run of consecutive hosted layers with the same valid length.
+BLOCK_STATE = np.dtype(
+    [
+        ("block", "<i4"),
+        ("generation", "<i8"),
+        ("valid_length", "<i2"),
+        ("start_layer", "<i2"),
+        ("stop_layer", "<i2"),
+    ]
+)
+
+
+class BlockHeader(Record, frozen=True):
+    """The immutable identity of one use of a block.
+
+    Parent links replace block tables: a row names only the block that it writes.
+    """
+
+    block: int
+    generation: int  # Unique, and larger with each allocation, across terms too. 0 is unused.
+    parent: int  # The block with the preceding tokens, or NO_BLOCK.
+    parent_generation: int
+    # These two are opaque to the worker. A new coordinator finds the block's session by the first,
+    # and checks by the second that the block holds that session's tokens.
+    tag: int
+    content_digest: bytes = b""
+
+
+class BlockCopy(Record, frozen=True):
+    source: int
+    source_generation: int
+    token_count: int  # The worker copies fewer if fewer are valid.
+    target: BlockHeader
+
+
+class CopyBlocks(Message):
+    """Copy-on-write within one worker. Copies take effect in order, before any later step."""
+
+    copies: list[BlockCopy]
+
+
+class DropBlocks(Message):
+    """Erase each block that has exactly the given generation, and reset it to generation 0."""
+
+    blocks: list[tuple[int, int]]
+    # If set, each block refuses that generation and older ones until the next term.
+    is_final: bool = True
+
+
+class FetchBlocks(Message):
+    """Pull what the worker lacks of `blocks` in `layers`, in order, paced.
+
+    It replaces every earlier fetch whose layers overlap. `source` must have the layers in memory.
+    """
+
+    source: int
+    blocks: list[tuple[int, int]]  # (block, generation)
+    layers: LayerRange
+
+
+class Scrub(Message):
+    """Verify all weights and full KV blocks and repeat the self-test now, without pacing."""

@@ -1,0 +1,55 @@
+"""The messages that each end of a connection between a coordinator and a worker accepts."""
+
+from splitserve.protocol.nodes import NodeDescription
+from splitserve.protocol.worker.blocks import CopyBlocks, DropBlocks, FetchBlocks, Scrub
+from splitserve.protocol.worker.connection import Configure, Stopping, TermRefused, WorkerInfo
+from splitserve.protocol.worker.device import (
+    AllocateBuffer,
+    CopyTensor,
+    Data,
+    Done,
+    FreeBuffer,
+    GetTensor,
+    LoadBlob,
+    ReadBlob,
+    SetTensor,
+)
+from splitserve.protocol.worker.layers import (
+    AssignLayers,
+    AwaitLayers,
+    DefineLayer,
+    LoadProgress,
+    SetKvPool,
+)
+from splitserve.protocol.worker.reports import Poll, Report
+from splitserve.protocol.worker.steps import ChainedStep, Step, StepRejected, StepResult
+from splitserve.protocol.worker.tier import EraseChains, LoadChain, SaveChain, TierReply
+
+DeviceCommand = (
+    AllocateBuffer
+    | FreeBuffer
+    | SetTensor
+    | GetTensor
+    | CopyTensor
+    | LoadBlob
+    | SetKvPool
+    | DefineLayer
+    | AwaitLayers
+)
+BlockCommand = CopyBlocks | DropBlocks | FetchBlocks
+TierCommand = SaveChain | LoadChain | EraseChains
+ControlMessage = (
+    Configure | AssignLayers | Step | ChainedStep | BlockCommand | Scrub | Poll | TierCommand
+)
+WorkerEvent = StepResult | StepRejected | Report | TierReply
+FromWorker = (
+    WorkerEvent
+    | WorkerInfo
+    | Stopping
+    | NodeDescription
+    | TermRefused
+    | Done
+    | Data
+    | LoadProgress
+    | ReadBlob
+)
