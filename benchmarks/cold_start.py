@@ -97,9 +97,9 @@ async def time_cold_start(topology, addresses, options):
         connection = await endpoint.connect(worker.address, StoreHandler(store, tasks))
         device = RemoteDevice(connection, Hello("benchmark", 1), store)
         await device.get_info()
-        peers = list_blob_sources(record, worker_id)[worker.slot.shard] if options.peers else ()
+        peers = list_blob_sources(record, worker_id)[worker.slot.stage] if options.peers else ()
         timing = tasks.create_task(time_round_trips(device))
-        await device.stage_shards([shards[worker.slot.shard]], [peers])
+        await device.stage_shards([shards[worker.slot.stage]], [peers])
         timing.cancel()
         connection.close()
 

@@ -4,7 +4,6 @@ from splitserve.timeouts import DEFAULT_TIMEOUTS, Timeouts
 
 TICK_INTERVAL_S = 0.005
 MAX_ADVANCE_S = 3 * TICK_INTERVAL_S
-TAKEOVER_GRACE_S = DEFAULT_TIMEOUTS.takeover_grace_s
 
 
 class Clock:

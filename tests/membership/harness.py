@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from itertools import count
 
-from splitserve.clock import TAKEOVER_GRACE_S, Clock
+from splitserve.clock import Clock
 from splitserve.membership import effects, events
 from splitserve.membership.cluster_state import (
     create_cluster_record,
@@ -23,6 +23,7 @@ from splitserve.protocol.scheduler import (
 )
 from splitserve.protocol.session import ChangeWorker
 from splitserve.settings import Settings
+from splitserve.timeouts import DEFAULT_TIMEOUTS
 
 MEMORY_LIMIT = 1_000_000
 SHARD_SIZE = ShardSize(weight_bytes=400_000, block_bytes=100)
@@ -63,7 +64,7 @@ class Cluster:
         self.are_schedulers_reporting = True
         self.exclusive_kv_ids = set()  # Workers whose KV no other replica has.
         self.start_term()
-        self.run_for(TAKEOVER_GRACE_S + 1)
+        self.run_for(DEFAULT_TIMEOUTS.takeover_grace_s + 1)
 
     def start_term(self, **configured_addresses):
         record = decode_cluster_record(self.stored_state)

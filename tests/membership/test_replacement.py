@@ -156,5 +156,5 @@ def test_worker_without_memory_for_one_context_stays_refused():
     cluster = Cluster()
     cluster.is_generating = False
     restart_with_memory(cluster, 0.4)
-    reason = cluster.membership.describe_memory_shortfall(cluster.membership.workers[0])
+    reason = cluster.membership.candidates.describe_memory_shortfall(cluster.membership.workers[0])
     assert reason == "it has 0.4 MB of memory, but its layers need 0.4 MB with one context"

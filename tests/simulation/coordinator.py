@@ -243,7 +243,7 @@ class SimulatedCoordinator(Process):
 
         def assign_slot():
             if connection.is_open:
-                handle = f"{slot.group}.{slot.shard}" if slot else ""
+                handle = f"{slot.group}.{slot.stage}" if slot else ""
                 worker.core.fencing.set_kv_pool(handle)
                 previous_replica = worker.core.replica
                 worker.apply_provisioning(effect)

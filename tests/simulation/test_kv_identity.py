@@ -187,7 +187,9 @@ def test_two_copies_outvote_a_worker_that_always_miscomputes(seed):
     worker.device.__class__ = MiscomputingDevice
     world.engine.run_for(3)
     membership = world.leader.core.membership
-    convicted_ids = [i for i, item in membership.workers.items() if membership.get_defect(item)]
+    convicted_ids = [
+        i for i, item in membership.workers.items() if membership.candidates.get_defect(item)
+    ]
     assert convicted_ids == [worker.worker_id]
     assert any(client.token_count for client in world.clients)
     world.kill_worker(worker.worker_id, downtime_s=0.1)

@@ -51,7 +51,9 @@ def run_verification_with_damaged_kv(seed):
     world.engine.run_for(3)
     assert core.get_status().counters["disputed_tokens"] > 0
     assert [
-        i for i, worker in core.membership.workers.items() if core.membership.get_defect(worker)
+        i
+        for i, worker in core.membership.workers.items()
+        if core.membership.candidates.get_defect(worker)
     ] == [worker_id]
     world.kill_worker(worker_id, downtime_s=0.1)
     world.engine.run_for(0.2)

@@ -78,13 +78,13 @@ class SimulatedWorker(Process):
         self.assign_slot(effect.slot)
 
     def assign_slot(self, slot):
-        handle = slot and f"{slot.group}.{slot.shard}"
+        handle = slot and f"{slot.group}.{slot.stage}"
         if handle != self._pool_handle:
-            self._pool_handle, self.shard = handle, slot and slot.shard
+            self._pool_handle, self.shard = handle, slot and slot.stage
             self.core.detach_pool()
             if slot:
                 self.attach_pool(handle)
-                layers = list(range(*self.world.placement.layer_ranges[slot.shard]))
+                layers = list(range(*self.world.placement.layer_ranges[slot.stage]))
                 self.dispatch_event(AssignLayers(0, layers))
 
     def attach_pool(self, handle):

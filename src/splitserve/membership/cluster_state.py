@@ -16,7 +16,7 @@ from splitserve.protocol.scheduler import WorkerDefect
 FORMAT_VERSION = 2
 
 WorkerMode = Literal["active", "draining", "removing", "removed"]
-RingLayout = dict[int, Assignment]  # By the position in `Slot.shard`.
+RingLayout = dict[int, Assignment]  # By `Slot.stage`.
 
 
 class WorkerRecord(msgspec.Struct):
@@ -71,8 +71,8 @@ class ClusterRecord(msgspec.Struct):
 
     def get_assignment(self, slot: Slot) -> Assignment:
         if self.placement.topology.ring is None:
-            return Assignment((slot.shard,), self.placement.shard_sizes[slot.shard])
-        return self.layouts[slot.group][slot.shard]
+            return Assignment((slot.stage,), self.placement.shard_sizes[slot.stage])
+        return self.layouts[slot.group][slot.stage]
 
     def count_pool_blocks(self, slot: Slot, memory_limit: int) -> int:
         """Return how many of the group's KV blocks fit in a worker with `memory_limit`."""
@@ -119,6 +119,12 @@ class ClusterRecord(msgspec.Struct):
         self.group_modes[index : index + 1] = [mode]
         if self.layouts and index not in self.layouts:
             self.layouts[index] = self.layouts[min(self.layouts)]
+
+    def set_layout(self, group: int, layout: RingLayout) -> None:
+        self.layouts[group] = layout
+
+    def add_eviction(self) -> None:
+        self.eviction_count += 1
 
     def add_defect(self, group: int, report: WorkerDefect) -> None:
         self.defects[report.incarnation] = report.defect

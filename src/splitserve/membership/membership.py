@@ -11,9 +11,10 @@ worker's configuration.
 import logging
 from collections.abc import Collection
 
-from splitserve.clock import TAKEOVER_GRACE_S, Clock
+from splitserve.clock import Clock
 from splitserve.errors import UserError
 from splitserve.membership import effects, events
+from splitserve.membership.candidates import CandidateSelector
 from splitserve.membership.cluster_state import ClusterRecord, RingLayout, WorkerMode
 from splitserve.membership.epochs import Epochs
 from splitserve.membership.group import Group
@@ -42,6 +43,7 @@ class Membership:
         self.workers: dict[int, Worker] = {}
         self.epochs = Epochs(record, term, self._effects)
         self._groups: dict[int, Group] = {}  # Those that have a scheduler.
+        self.candidates = CandidateSelector(record, self.workers, self._groups)
         self._term = term
         self._settings = settings
         self._timeouts = settings.timeouts
@@ -106,24 +108,10 @@ class Membership:
     def get_route(self, group_index: int) -> tuple[int, ...]:
         return self._groups[group_index].route
 
-    def get_defect(self, worker: Worker) -> str | None:
-        """Return why the worker's present incarnation was convicted, if it was."""
-        return self.record.defects.get(worker.record.incarnation)
-
-    def describe_memory_shortfall(self, worker: Worker) -> str | None:
-        """Return why the worker's memory is too small for its slot and one context, if it is."""
-        slot, block_count = worker.record.slot, self.record.placement.blocks_per_session
-        if slot is None or self.record.count_pool_blocks(slot, worker.memory_limit) >= block_count:
-            return None
-        required_bytes = self.record.get_assignment(slot).required.get_total_bytes(block_count)
-        return (
-            f"it has {worker.memory_limit / 1e6:,.1f} MB of memory, but its layers need "
-            f"{required_bytes / 1e6:,.1f} MB with one context"
-        )
-
     def is_reachable(self, worker: Worker) -> bool:
         if not worker.is_connected:
-            return worker.state is WorkerState.CONNECTING and self._clock.now < TAKEOVER_GRACE_S
+            is_new_term = self._clock.now < self._timeouts.takeover_grace_s
+            return is_new_term and worker.state is WorkerState.CONNECTING
         member = self.find_member(worker)
         return member is None or self.get_member_status(member).is_reachable
 
@@ -156,7 +144,7 @@ class Membership:
                     f"the group index is {index}, but the next free one is {len(modes)}"
                 )
             if not is_present:
-                self._check_spare_count()
+                self.candidates.check_spare_count()
             self.record.set_group_mode(index, "active")
         elif is_present:
             if not any(other != index and modes[other] == "active" for other in serving_groups):
@@ -179,22 +167,6 @@ class Membership:
                 raise UserError(f"address {address} belongs to {other.name}")
         return address
 
-    def _check_spare_count(self) -> None:
-        slots = self.record.list_slots()
-        slots = [slot for slot in slots if slot.group == slots[0].group]
-        required_count = len(slots)
-        spare_count = sum(
-            self._is_available(worker)
-            and not worker.record.slot
-            and any(self._has_memory(worker, slot) for slot in slots)
-            for worker in self.workers.values()
-        )
-        if spare_count < required_count:
-            raise UserError(
-                f"a group needs {required_count} spare workers, but {spare_count} are usable; "
-                "add more with `splitserve workers add`"
-            )
-
     # Events
 
     def _handle_connection(self, event: events.WorkerConnected) -> None:
@@ -207,7 +179,9 @@ class Membership:
             logger.info("%s has moved to %s", worker.name, worker.dialed_address)
         has_restarted = worker.handle_connection(event)
         member = self.find_member(worker)
-        problem = self.describe_memory_shortfall(worker) or self.get_defect(worker)
+        problem = self.candidates.describe_memory_shortfall(worker) or self.candidates.get_defect(
+            worker
+        )
         if member and problem:
             self._evict_member(member, problem)
         elif member and has_restarted:
@@ -241,7 +215,11 @@ class Membership:
             # Its KV checkpoint saves the substitute from recomputing every context.
             self._admit_worker(worker, slot).set_substitute(False)
             substitute.set_substitute(True)
-        elif is_looping and not others and (spare := self._find_candidate(slot, excluded=worker)):
+        elif (
+            is_looping
+            and not others
+            and (spare := self.candidates.find_candidate(slot, excluded=worker))
+        ):
             self._admit_worker(spare, slot)
 
     def _handle_stopping(self, worker: Worker) -> None:
@@ -263,7 +241,7 @@ class Membership:
             group.disconnect_member(member, is_refused=event.is_refused)
         record = worker.record
         is_defective = event.defective_incarnation == record.incarnation
-        if is_defective and record.slot and not self.get_defect(worker):
+        if is_defective and record.slot and not self.candidates.get_defect(worker):
             # The scheduler invalidates the KV that the worker computed, and returns the report.
             report = WorkerDefect(worker.worker_id, record.incarnation, event.reason)
             self._effects.append(effects.SendToScheduler(record.slot.group, report))
@@ -342,7 +320,7 @@ class Membership:
     def _is_drained(self, member: GroupMember) -> bool:
         group, slot = self._groups[member.slot.group], member.slot
         is_replaced = any(other.worker.is_active for other in group.list_slot_members(slot))
-        return group.can_drain(member) and (is_replaced or not self._find_candidate(slot))
+        return group.can_drain(member) and (is_replaced or not self.candidates.find_candidate(slot))
 
     def _should_evict_down_member(self, member: GroupMember) -> bool:
         group, slot = self._groups[member.slot.group], member.slot
@@ -350,7 +328,10 @@ class Membership:
             return True
         if member.down_s <= self._timeouts.last_replica_s:
             return False
-        return len(group.list_slot_members(slot)) > 1 or self._find_candidate(slot) is not None
+        return (
+            len(group.list_slot_members(slot)) > 1
+            or self.candidates.find_candidate(slot) is not None
+        )
 
     def _should_replace_stalled_member(self, member: GroupMember) -> bool:
         if member.stalled_s < self._timeouts.progress_s:
@@ -358,7 +339,7 @@ class Membership:
         group, slot = self._groups[member.slot.group], member.slot
         if group.get_status(member).is_serving and not group.is_covered(member):
             return False
-        spare = self._find_candidate(slot)
+        spare = self.candidates.find_candidate(slot)
         # If the spare has stalled too, the cause is elsewhere, and swapping would undo progress.
         return spare is not None and not spare.has_stalled
 
@@ -371,7 +352,7 @@ class Membership:
                 self._fence_member(surplus)
             return
         needs_worker = not members or self._has_lost_shard(group, members[0])
-        if needs_worker and (candidate := self._find_candidate(slot)):
+        if needs_worker and (candidate := self.candidates.find_candidate(slot)):
             self._admit_worker(candidate, slot)
 
     def _has_lost_shard(self, group: Group, member: GroupMember) -> bool:
@@ -380,7 +361,7 @@ class Membership:
         def is_down(other: GroupMember) -> bool:
             return other.is_down_for(self._get_substitution_timeout(member.slot.group))
 
-        if self._clock.now <= TAKEOVER_GRACE_S or not is_down(member):
+        if self._clock.now <= self._timeouts.takeover_grace_s or not is_down(member):
             return False
         holders = map(group.list_shard_members, member.assignment.served)
         return any(all(map(is_down, members)) for members in holders)
@@ -411,16 +392,16 @@ class Membership:
                     self.record.placement.tail_block_count,
                 )
             )
-        elif self._is_available(worker):
+        elif self.candidates.is_available(worker):
             worker.start_staging()
             sources = list_blob_sources(self.record, worker_id)
             self._effects.append(effects.ProvisionWorker(worker_id, None, sources))
-        elif is_kv_expired and not self.get_defect(worker):
+        elif is_kv_expired and not self.candidates.get_defect(worker):
             worker.start_erasing()
             self._effects.append(effects.FreeWorkerMemory(worker_id))
 
     def _remove_drained_groups(self, idle_groups: Collection[int]) -> None:
-        if self._clock.now <= TAKEOVER_GRACE_S:
+        if self._clock.now <= self._timeouts.takeover_grace_s:
             return  # A group looks idle while its sessions are still being loaded.
         for index in idle_groups:
             if self.record.group_modes[index] == "draining":
@@ -429,49 +410,11 @@ class Membership:
     def _reconcile_layouts(self) -> None:
         if not self.record.layouts:
             return
-        spares = [w for w in self.workers.values() if self._is_available(w) and not w.record.slot]
+        spares = self.candidates.list_spares()
         for group in map(self._groups.__getitem__, self.record.list_groups()):
             if layout := self._rings.plan_next_layout(group, spares):
                 self._set_layout(group, layout)
                 return  # It may take a spare.
-
-    def _find_candidate(self, slot: Slot, excluded: Worker | None = None) -> Worker | None:
-        """Choose a worker for `slot`, preferring its last one, which may have weights and KV.
-
-        Only that one may have too little memory, which reduces the KV pool of its whole group.
-        """
-
-        def rank_worker(worker: Worker) -> tuple[bool, ...]:
-            return not self._has_memory(worker, slot), worker.has_stalled, not worker.record.slot
-
-        candidates = [
-            worker
-            for worker in self.workers.values()
-            if self._is_available(worker)
-            and worker is not excluded
-            and self._can_fill_slot(worker, slot)
-        ]
-        return min(candidates, key=rank_worker, default=None)
-
-    def _can_fill_slot(self, worker: Worker, slot: Slot) -> bool:
-        if worker.record.slot:
-            return worker.record.slot == slot and not self.describe_memory_shortfall(worker)
-        return self._has_memory(worker, slot) and not self._shares_failure_domain(worker, slot)
-
-    def _shares_failure_domain(self, worker: Worker, slot: Slot) -> bool:
-        group, domain = self._groups[slot.group], worker.record.failure_domain
-        if all(other.record.failure_domain in (domain, "") for other in self.workers.values()):
-            return False  # The cluster is a trial on one machine.
-        partners = group.list_partners(slot, self.record.get_assignment(slot))
-        return any(other.worker.record.failure_domain == domain for other in partners)
-
-    def _is_available(self, worker: Worker) -> bool:
-        is_free = worker.is_connected and worker.is_active and not worker.record.is_member
-        return is_free and not self.get_defect(worker)
-
-    def _has_memory(self, worker: Worker, slot: Slot) -> bool:
-        block_count = self.record.count_pool_blocks(slot, worker.memory_limit)
-        return block_count == self.record.placement.block_count
 
     # Changes of the record
 
@@ -518,7 +461,7 @@ class Membership:
 
     def _evict_member(self, member: GroupMember, reason: str) -> None:
         logger.warning("%s is evicted: %s", member.worker.name, reason)
-        self.record.eviction_count += 1
+        self.record.add_eviction()
         self._fence_member(member)
 
     def _fence_member(self, member: GroupMember) -> None:
@@ -541,11 +484,11 @@ class Membership:
 
     def _set_layout(self, group: Group, layout: RingLayout) -> None:
         logger.info("group %d has a new layout of %d workers", group.index, len(layout))
-        for position in self.record.layouts[group.index].keys() - layout.keys():
-            self._release_slot(Slot(group.index, position, 0))
-        self.record.layouts[group.index] = layout
+        for stage in self.record.layouts[group.index].keys() - layout.keys():
+            self._release_slot(Slot(group.index, stage, 0))
+        self.record.set_layout(group.index, layout)
         for member in group.members.values():
-            member.set_assignment(layout[member.slot.shard])
+            member.set_assignment(layout[member.slot.stage])
             group.publish_member(member)
         self._configure_group(group)
         self.epochs.propose_epoch()

@@ -36,8 +36,8 @@ class RingPlanner:
     def plan_next_layout(self, group: Group, spares: Sequence[Worker]) -> RingLayout | None:
         """Return the layout that `group` should change to now, if any."""
         layout, now = self._record.layouts[group.index], self._clock.now
-        workers = {member.slot.shard: member.worker for member in group.members.values()}
-        specs = {position: worker.spec for position, worker in workers.items()}
+        workers = {member.slot.stage: member.worker for member in group.members.values()}
+        specs = {stage: worker.spec for stage, worker in workers.items()}
         if workers.keys() == layout.keys():
             self._complete_at[group.index] = now
         if not group.is_settled or len(workers) < len(group.members):
@@ -52,7 +52,7 @@ class RingPlanner:
         if can_grow and (grown := self._add_slot(layout, specs, spares)):
             return grown
         if any(assignment.retiring for assignment in layout.values()):
-            return {position: replace(item, retiring=()) for position, item in layout.items()}
+            return {stage: replace(item, retiring=()) for stage, item in layout.items()}
         return None
 
     def _add_slot(
@@ -63,21 +63,19 @@ class RingPlanner:
         The other workers get their new replicas only when it is in sync. Until then, they may need
         all of their memory for a failover.
         """
-        position = next(index for index in count() if index not in layout)
+        stage = next(index for index in count() if index not in layout)
         for spare in spares:
-            if planned := self._plan_layout(layout, specs | {position: spare.spec}):
-                final = planned[position]
-                return layout | {position: replace(final, served=(), backups=final.shards)}
+            if planned := self._plan_layout(layout, specs | {stage: spare.spec}):
+                final = planned[stage]
+                return layout | {stage: replace(final, served=(), backups=final.shards)}
         return None
 
     def _plan_layout(self, layout: RingLayout, specs: dict[int, WorkerSpec]) -> RingLayout | None:
-        positions = sorted(specs)
-        workers = tuple(specs[position] for position in positions)
+        stages = sorted(specs)
+        workers = tuple(specs[stage] for stage in stages)
         if workers in self._impossible:
             return None
-        previous = {
-            i: layout[position] for i, position in enumerate(positions) if position in layout
-        }
+        previous = {i: layout[stage] for i, stage in enumerate(stages) if stage in layout}
         serving = {index: item for index, item in previous.items() if item.served}
         is_safe = has_separate_neighbours(workers)
         assignments = plan_ring(self._record.placement, workers, serving) if is_safe else None
@@ -90,8 +88,8 @@ class RingPlanner:
             )
             return None
         return {
-            position: _retain_replicas(assignments[index], previous.get(index))
-            for index, position in enumerate(positions)
+            stage: _retain_replicas(assignments[index], previous.get(index))
+            for index, stage in enumerate(stages)
         }
 
 

@@ -54,10 +54,11 @@ def describe_unprotected_slots(membership: Membership) -> Iterator[str]:
     }
     for slot in membership.record.list_slots():
         if slot not in workers and membership.record.layouts:
-            yield f"position {slot.shard} of the ring in group {slot.group} has no worker"
+            yield f"position {slot.stage} of the ring in group {slot.group} has no worker"
         elif slot not in workers:
-            group, shard, replica_index = slot
-            yield f"replica {replica_index} of shard {shard} in group {group} has no worker"
+            (shard,) = membership.record.get_assignment(slot).served
+            replica = f"replica {slot.replica_index} of shard {shard}"
+            yield f"{replica} in group {slot.group} has no worker"
         elif slot not in protected_slots:
             state, _ = _describe_state(membership, workers[slot])
             yield f"{workers[slot].name} is {state}"
@@ -72,7 +73,8 @@ def _describe_state(membership: Membership, worker: Worker) -> tuple[protocol.Wo
     if not worker.is_connected:
         is_refused = worker.state is WorkerState.REFUSED
         return "refused" if is_refused else "down", worker.disconnection_reason
-    if problem := membership.get_defect(worker) or membership.describe_memory_shortfall(worker):
+    candidates = membership.candidates
+    if problem := candidates.get_defect(worker) or candidates.describe_memory_shortfall(worker):
         return "refused", problem
     if member is None:
         return "spare", ""

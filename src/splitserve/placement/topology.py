@@ -71,7 +71,7 @@ class Slot(NamedTuple):
     """The position of one worker in the cluster."""
 
     group: int
-    shard: int  # In a ring, the worker's position, which determines only the order.
+    stage: int  # Orders the workers of a lane. The slot's `Assignment` names its shards.
     replica_index: int
 
 
