@@ -17,12 +17,22 @@ longest took 11.6 s from injection to progress before the fix, and 5.8 s after i
 
 ## Choice
 
-The timeout applies where the peer sends periodically: from gateways to coordinators, from coordinators to journal
-nodes, from schedulers to workers, and on spare connections. It also applies to a worker's reply to `Hello`.
-It equals the TCP timeout, so a silent peer is handled like a partition.
+At first the timeout applied only where the peer sends periodically, with a task per connection. That left out the
+links between workers, those between log nodes, a worker's control link, and every accepting end. Heartbeats had been
+rejected for their traffic, but on a link that carries little, 16 KiB can take minutes to arrive.
 
-Two options were rejected without being built. Detecting a partial record needs a Python hook in every TLS read.
-Heartbeats on all connections would also cover the remaining ones, but add traffic between every pair of workers.
+Now `Connection` does it for every TCP connection, at both ends, and the three separate watchdogs are gone. It sends a
+37-byte heartbeat after 1 s without a write, and closes after 4 s without a read. That equals the TCP timeout, so a
+silent peer is handled like a partition. A busy link sends no heartbeat, and pays one attribute store per write. The
+checks of all connections fall on multiples of 0.5 s, so they wake a process twice a second.
+`tests/rpc/test_silence.py` lengthens a real TLS record in each direction.
+
+| Rejected without being built | Reason |
+|---|---|
+| Detect a partial record | It needs a Python hook in every TLS read |
+| Send 16 KiB of padding when a ping is unanswered | A frozen peer would keep its connections, but other causes of silence, such as a hung proxy, remain |
+
+The price is that a node which was frozen for more than 3 to 4 s repeats all of its handshakes, as after a partition.
 
 ## Reconnections postponed evictions
 

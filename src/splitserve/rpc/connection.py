@@ -28,7 +28,10 @@ MAX_WRITE_BUFFER_SIZE = 2 * MAX_BODY_SIZE
 # The kernel drops a connection whose peer acknowledges nothing for this long. Reconnecting after
 # a partition is faster than waiting for TCP's exponential retransmission backoff.
 TCP_TIMEOUT_S = 4
-SILENCE_CHECK_INTERVAL_S = 0.5
+# TCP's timeouts miss a stream that hangs above TCP: after a bit flip in a record's length, TLS
+# waits for up to 16 KiB. So both ends send heartbeats, and close a silent connection.
+LIVENESS_CHECK_INTERVAL_S = 0.5
+HEARTBEAT_CHECK_COUNT = 2  # Checks without a write, until a heartbeat is sent.
 MAX_SILENT_CHECK_COUNT = 8  # Checks are counted, so that a pause of this process counts as one.
 VERSION_REPLY_LINGER_S = 0.1
 
@@ -97,7 +100,8 @@ class Connection(asyncio.BufferedProtocol):
         self._handler = handler
         self._decoder = FrameDecoder(incoming_type)
         self._has_received_data = False
-        self._silent_check_count = 0
+        self._checks_since_read = self._checks_since_write = 0
+        self._liveness_timer: asyncio.TimerHandle | None = None
         self._is_close_requested = False
         self._last_request_id = 0
         self._pending_replies: dict[int, asyncio.Future[Envelope | None]] = {}
@@ -158,24 +162,6 @@ class Connection(asyncio.BufferedProtocol):
         """Return once `Handler.handle_close` has run."""
         await self._closed.wait()
 
-    async def close_on_silence(self) -> None:
-        """Like `wait_closed`, but close the connection if no data arrives for a few seconds.
-
-        After a bit flip in a record's length, TLS waits for up to 16 KiB before it finds the error.
-        """
-        while not self._closed.is_set():
-            try:
-                async with asyncio.timeout(SILENCE_CHECK_INTERVAL_S):
-                    await self._closed.wait()
-            except TimeoutError:
-                self.check_silence()
-
-    def check_silence(self) -> None:
-        """Close the connection if no data has arrived during `MAX_SILENT_CHECK_COUNT` calls."""
-        self._silent_check_count += 1
-        if self._silent_check_count > MAX_SILENT_CHECK_COUNT:
-            self.close("it does not answer")
-
     # asyncio.BufferedProtocol
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -188,6 +174,7 @@ class Connection(asyncio.BufferedProtocol):
         if peer_name := transport.get_extra_info("peername"):
             self.peer_address = format_address(*peer_name[:2])
             _configure_socket(transport.get_extra_info("socket"))
+            self._schedule_liveness_check()
         self._call_handler(self._handler.handle_open)
 
     def get_buffer(self, sizehint: int) -> memoryview:
@@ -195,13 +182,15 @@ class Connection(asyncio.BufferedProtocol):
 
     def buffer_updated(self, nbytes: int) -> None:
         self._has_received_data = True
-        self._silent_check_count = 0
+        self._checks_since_read = 0
         self._decoder.commit_bytes(nbytes)
         try:
             while self.is_open and (envelope := self._decoder.decode_frame()) is not None:
                 if envelope.kind == FrameKind.MESSAGE:
                     self._call_handler(self._handler.handle_message, envelope)
-                elif (future := self._pending_replies.get(envelope.request_id)) is not None:
+                elif envelope.kind != FrameKind.HEARTBEAT and (
+                    future := self._pending_replies.get(envelope.request_id)
+                ):
                     _resolve_reply(future, envelope)
         except VersionMismatchError as error:
             self._refuse_version(str(error))
@@ -229,11 +218,27 @@ class Connection(asyncio.BufferedProtocol):
         # A failed transport is closing for one loop iteration before `connection_lost`.
         if not self.is_open or self._transport.is_closing():
             return
+        self._checks_since_write = 0
         self._transport.write(data)
         if self._transport.get_write_buffer_size() > MAX_WRITE_BUFFER_SIZE:
             self._close_with_warning(
                 f"write buffer exceeds {MAX_WRITE_BUFFER_SIZE} bytes: the peer is not reading"
             )
+
+    def _schedule_liveness_check(self) -> None:
+        """Use a multiple of the interval, so that one wake-up serves all of a process's checks."""
+        loop = asyncio.get_running_loop()
+        due_at = (round(loop.time() / LIVENESS_CHECK_INTERVAL_S) + 1) * LIVENESS_CHECK_INTERVAL_S
+        self._liveness_timer = loop.call_at(due_at, self._check_liveness)
+
+    def _check_liveness(self) -> None:
+        self._schedule_liveness_check()
+        self._checks_since_read += 1
+        self._checks_since_write += 1
+        if self._checks_since_read > MAX_SILENT_CHECK_COUNT:
+            self.close("it does not answer")
+        elif self._checks_since_write >= HEARTBEAT_CHECK_COUNT:
+            self._send_frame(FrameKind.HEARTBEAT, 0, "")
 
     def _call_handler(self, callback: Callable[..., None], *arguments: Envelope) -> None:
         try:
@@ -258,6 +263,8 @@ class Connection(asyncio.BufferedProtocol):
     def _mark_closed(self, reason: str) -> None:
         self.is_open = False
         self.close_reason = reason
+        if self._liveness_timer:
+            self._liveness_timer.cancel()
         for future in self._pending_replies.values():
             _resolve_reply(future, None)
 

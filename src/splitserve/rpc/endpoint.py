@@ -96,13 +96,10 @@ class Endpoint:
         address: str,
         handler: Handler,
         on_failure: Callable[[str], None] | None = None,
-        *,
-        has_heartbeats: bool = False,
     ) -> NoReturn:
         """Keep one connection to `address` open until cancelled.
 
         `on_failure` gets the reason for each failed attempt and each lost connection.
-        Pass `has_heartbeats` if the peer sends periodically, to replace a silent connection.
         """
         backoff_s, has_connected = MIN_BACKOFF_S, False
         while True:
@@ -116,10 +113,7 @@ class Endpoint:
             else:
                 has_connected = True
                 try:
-                    if has_heartbeats:
-                        await connection.close_on_silence()
-                    else:
-                        await connection.wait_closed()
+                    await connection.wait_closed()
                 finally:
                     connection.close()
                 reason = connection.close_reason

@@ -38,6 +38,7 @@ class FrameKind(enum.IntEnum):
     MESSAGE = 0  # A request if the request id is not 0.
     REPLY = 1
     ERROR = 2  # A failed request. The body is a string.
+    HEARTBEAT = 3  # Sent on an otherwise idle connection. The body is an empty string.
 
 
 class ProtocolError(Exception):
@@ -78,8 +79,9 @@ class FrameDecoder:
 
     def __init__(self, message_type: Any) -> None:
         decode_message = msgspec.msgpack.Decoder(message_type).decode
-        decode_error = msgspec.msgpack.Decoder(str).decode
-        self._body_decoders = (decode_message, decode_message, decode_error)  # By FrameKind.
+        decode_string = msgspec.msgpack.Decoder(str).decode
+        # By FrameKind.
+        self._body_decoders = (decode_message, decode_message, decode_string, decode_string)
         self._buffer = memoryview(bytearray(_MIN_BUFFER_SIZE))
         self._start = 0  # Undecoded bytes are _buffer[_start:_end].
         self._end = 0

@@ -8,7 +8,7 @@ import contextlib
 from collections.abc import Collection
 from typing import Any, NoReturn
 
-from splitserve.rpc.connection import SILENCE_CHECK_INTERVAL_S, Connection, Handler, RepliesOnly
+from splitserve.rpc.connection import Connection, Handler, RepliesOnly
 from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.tls import Credentials
 
@@ -61,6 +61,5 @@ class PooledEndpoint(Endpoint):
             with contextlib.suppress(OSError):  # Whoever calls `connect` reports the peer.
                 connection = self._spares[address] = await self._dial_peer(address, RepliesOnly())
                 while connection.is_open and address in self._spares:
-                    connection.check_silence()  # Its owner calls `send_request` periodically.
-                    await asyncio.sleep(SILENCE_CHECK_INTERVAL_S)
+                    await asyncio.sleep(REFILL_INTERVAL_S)
             await asyncio.sleep(REFILL_INTERVAL_S)  # The user of the last spare has urgent work.

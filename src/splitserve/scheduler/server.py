@@ -187,9 +187,7 @@ class SchedulerLink:
         self._attachment = attachment
         self._is_closed = False
         self._connector = server.tasks.create_task(
-            server.endpoint.maintain_connection(
-                address, self, self._report_failure, has_heartbeats=True
-            )
+            server.endpoint.maintain_connection(address, self, self._report_failure)
         )
 
     def close(self) -> None:

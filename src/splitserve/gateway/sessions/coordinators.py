@@ -99,9 +99,7 @@ class CoordinatorPool:
             for address in addresses:
                 handler = LinkHandler(address, self.nodes, self)
                 tasks.create_task(
-                    endpoint.maintain_connection(
-                        address, handler, handler.record_failure, has_heartbeats=True
-                    )
+                    endpoint.maintain_connection(address, handler, handler.record_failure)
                 )
             interval_s = self.timeouts.heartbeat_interval_s
             clock = Clock(time.monotonic(), self.timeouts, max_advance_s=2 * interval_s)

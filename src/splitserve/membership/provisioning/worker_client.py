@@ -162,11 +162,7 @@ class WorkerClient:
 
     def handle_open(self, connection: Connection) -> None:
         async def send_hello(device: RemoteDevice) -> None:
-            watchdog = self._context.tasks.create_task(connection.close_on_silence())
-            try:
-                info = self._unused_info = await device.get_info()
-            finally:
-                watchdog.cancel()
+            info = self._unused_info = await device.get_info()
             self._dispatch_event(
                 events.WorkerConnected(
                     self._worker_id,

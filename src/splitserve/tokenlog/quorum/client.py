@@ -66,9 +66,7 @@ class QuorumStore:
         endpoint = _create_endpoint(self._credentials)
         self._tasks = [asyncio.create_task(self._refresh_statuses())]
         for link in self._nodes.links:
-            connect = endpoint.maintain_connection(
-                link.address, link, link.record_failure, has_heartbeats=True
-            )
+            connect = endpoint.maintain_connection(link.address, link, link.record_failure)
             self._tasks.append(asyncio.create_task(connect))
         return self
 
