@@ -11,6 +11,7 @@ from pathlib import Path
 import uvloop
 
 from splitserve.bench.checker import check_history
+from splitserve.bench.client import Client
 from splitserve.bench.driver import RunSettings, open_run
 from splitserve.bench.history import HistoryWriter, read_history
 from splitserve.bench.report_text import format_number, print_violations
@@ -61,7 +62,9 @@ def start_target(options, *flags, may_resume=True):
         yield load_local_target(directory)
 
 
-def record_scenario(options, target, run_scenario, workload=None):
+def record_scenario(
+    options, target, run_scenario, workload=None, client_type=Client, history_path=None
+):
     """Await `run_scenario(run)` after the preload. Return the history and its result."""
     vocab_size = load_tokenizer(target.model).vocab_size
     settings = RunSettings(
@@ -73,12 +76,12 @@ def record_scenario(options, target, run_scenario, workload=None):
     )
 
     async def record_history(writer):
-        async with open_run(target, settings, vocab_size, writer) as run:
+        async with open_run(target, settings, vocab_size, writer, client_type) as run:
             return await run_scenario(run)
 
     configure_process()  # Also excludes the earlier histories from garbage collection.
     with tempfile.TemporaryDirectory() as directory:
-        path = Path(directory, "history")
+        path = history_path or Path(directory, "history")
         with contextlib.closing(HistoryWriter(path)) as writer:
             result = uvloop.run(record_history(writer))
         return read_history(path), result
@@ -105,10 +108,10 @@ def check_histories(histories, ignored_promises=()):
         sys.exit(1)
 
 
-def print_table(rows):
+def print_table(rows, file=None):
     """Print dictionaries with equal keys as a Markdown table, each row as soon as it exists."""
     for index, row in enumerate(rows):
         if index == 0:
-            print(f"| {' | '.join(row)} |\n|---|{'--:|' * (len(row) - 1)}")
+            print(f"| {' | '.join(row)} |\n|---|{'--:|' * (len(row) - 1)}", file=file)
         cells = (cell if isinstance(cell, str) else format_number(cell) for cell in row.values())
-        print(f"| {' | '.join(cells)} |", flush=True)
+        print(f"| {' | '.join(cells)} |", file=file, flush=True)

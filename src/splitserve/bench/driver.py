@@ -128,7 +128,11 @@ class Run:
 
 @contextlib.asynccontextmanager
 async def open_run(
-    target: Target, settings: RunSettings, vocab_size: int, history: HistoryWriter
+    target: Target,
+    settings: RunSettings,
+    vocab_size: int,
+    history: HistoryWriter,
+    client_type: type[Client] = Client,
 ) -> AsyncIterator[Run]:
     """Yield once the cluster is healthy and holds the preloaded contexts."""
     bounds = settings.part.get_bounds(settings.session_count)
@@ -147,7 +151,7 @@ async def open_run(
     # Without connection reuse, a keep-alive race cannot be mistaken for a broken stream.
     connector = aiohttp.TCPConnector(limit=0, force_close=True)
     http = aiohttp.ClientSession(connector=connector, timeout=HTTP_TIMEOUT)
-    clients = [Client(index, target, http, history) for index in range(*bounds)]
+    clients = [client_type(index, target, http, history) for index in range(*bounds)]
     monitor = Monitor(target, http, history)
     run, is_observer = Run(planner, clients, http, monitor, history), settings.part.index == 0
     try:
