@@ -44,6 +44,11 @@ class Timeouts:
         return 3 * self.heartbeat_interval_s
 
     @property
+    def kv_report_s(self) -> float:
+        """Until a replica that is in sync has reported the KV of a finished step."""
+        return 1.5 * self.heartbeat_interval_s
+
+    @property
     def kv_scan_interval_s(self) -> float:
         """Between two comparisons of the replicas' KV, so that each has reported meanwhile."""
         return 2.5 * self.heartbeat_interval_s

@@ -1,14 +1,12 @@
 """Routing between replica groups, evacuation, and groups that drain and join."""
 
 import itertools
-import math
 from array import array
 
 import pytest
 
 from splitserve.placement.replication import Replication
 from splitserve.protocol.session import Accepted, ChangeGroup, OpenSession, SessionRequest
-from splitserve.scheduler.router import FREE_LAG
 from splitserve.tensor.sampling import SamplingParams
 from tests.simulation.harness import RecordingGateway, measure_token_rate
 from tests.simulation.model import BLOCK_SIZE, VOCAB_SIZE
@@ -57,12 +55,7 @@ def test_next_turn_runs_in_the_group_that_has_its_prefix(world, has_takeover):
     assert sum(group.counters["prefix_cache_hits"] for group in world.list_groups()) >= 600
 
 
-@pytest.mark.parametrize("is_rebalancing", [False, True])
-def test_popular_document_spreads_over_the_groups_and_is_computed_once_in_each(
-    world, monkeypatch, is_rebalancing
-):
-    if not is_rebalancing:
-        monkeypatch.setattr("splitserve.scheduler.cursors.REBALANCE_INTERVAL_S", math.inf)
+def test_popular_document_spreads_over_the_groups_and_is_computed_once_in_each(world):
     gateway, document = RecordingGateway(world), world.rng.choices(range(VOCAB_SIZE), k=96)
     for channel in range(45):  # Without sharing, a group has room for six.
         open_session(gateway, channel, [*document, channel % VOCAB_SIZE])
@@ -71,12 +64,7 @@ def test_popular_document_spreads_over_the_groups_and_is_computed_once_in_each(
     assert sum(counts) == 45
     assert max(counts) - min(counts) <= 6
     world.engine.run_for(3)
-    counters = world.leader.core.get_status().counters
-    # A session that moves to its preferred lane repeats the rows that no report shows there yet.
-    recomputed_count = counters.get("recomputed_tokens", 0)
-    assert recomputed_count <= FREE_LAG * counters.get("reroutes", 0)
-    assert recomputed_count <= (45 if is_rebalancing else 0)
-    scheduled_count = counters["scheduled_tokens"] - recomputed_count
+    scheduled_count = world.leader.core.get_status().counters["scheduled_tokens"]
     assert scheduled_count == 3 * len(document) + 45 * 20
 
 

@@ -56,6 +56,7 @@ class CursorTable:
         self._reroute_at: float | None = None
         self._awaited_worker_ids: set[int] = set()  # Their reports end the wait for that time.
         self._next_move_at = 0.0
+        self._has_waiters = False  # If False, no cursor has a `prefill_owner`.
 
     def list_cursors(self) -> list[Cursor]:
         return [cursor for cursors in self._cursors.values() for cursor in cursors.values()]
@@ -143,6 +144,8 @@ class CursorTable:
         if self._awaited_worker_ids == {worker_id}:
             self._reroute_at = self._clock.now
         self._awaited_worker_ids.discard(worker_id)
+        if self._has_waiters and self._reroute_at is None:
+            self.resume_waiters()
 
     def reroute_if_due(self) -> None:
         """Move sequences off suspect routes. Their steps stay valid, and the first result wins."""
@@ -161,9 +164,12 @@ class CursorTable:
 
     def resume_waiters(self) -> None:
         """Route the cursors whose `prefill_owner` has finished or lost its route."""
+        self._has_waiters = False
         for cursor in self.list_cursors():
             owner = cursor.prefill_owner
-            if owner and not (owner.pipeline and owner.is_prefilling):
+            if owner and owner.pipeline and owner.is_prefilling:
+                self._has_waiters = True
+            elif owner:
                 self._route_cursor(cursor)
 
     def route_new_cursors(self) -> None:
@@ -226,9 +232,24 @@ class CursorTable:
                 start = computed_count
             if owner := self._find_prefill_owner(sequence, start):
                 cursor = previous.create_waiter(owner)
+            elif self._should_await_reports(previous, route):
+                cursor = previous
             else:
                 cursor = self._start_cursor(previous, route, start)
         self._cursors[sequence][replica_index] = cursor
+        if cursor.prefill_owner:
+            self._has_waiters = True
+
+    def _should_await_reports(self, waiter: Cursor, route: Route) -> bool:
+        """Return whether a prompt's preferred route may have yet to report the shared prefix.
+
+        On `route`, the sequence would soon have to move, which repeats a few rows.
+        """
+        if not waiter.prefill_owner or waiter.sequence.output_count or not self._policy.streams_kv:
+            return False
+        if route == self.router.preferred_routes[waiter.replica_index]:
+            return False
+        return waiter.record_computed_prefix(self._clock.now) < self._clock.timeouts.kv_report_s
 
     def _start_cursor(self, previous: Cursor, route: Route, start: int) -> Cursor:
         sequence, now = previous.sequence, self._clock.now

@@ -32,6 +32,7 @@ class Cursor:
     priority: float = 0.0
     routed_at: float = 0.0
     prefill_owner: Cursor | None = None  # It is computing blocks that this sequence shares.
+    prefix_computed_at: float | None = None  # When those blocks were first seen to be complete.
     encoder: SamplingEncoder = field(init=False)
 
     def __post_init__(self) -> None:
@@ -49,6 +50,12 @@ class Cursor:
             scheduled_count=self.scheduled_count,
             prefill_owner=prefill_owner,
         )
+
+    def record_computed_prefix(self, now: float) -> float:
+        """Return the seconds since the first call."""
+        if self.prefix_computed_at is None:
+            self.prefix_computed_at = now
+        return now - self.prefix_computed_at
 
     def confirm_route(self, now: float) -> None:
         self.routed_at = now
