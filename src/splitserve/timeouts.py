@@ -18,6 +18,9 @@ class Timeouts:
     log_stall_s: float = 2.0  # How long generation may run ahead of the last commit.
     request_hold_s: float = 5.0  # How long a request waits for a coordinator, or for the log.
     eviction_s: float = 15.0  # Until a replica that is down is evicted, if its shard has another.
+    keepalive_interval_s: float = 1.0  # The longest that a gateway leaves a stream without a chunk.
+    worker_lease_s: float = 15.0  # Until a worker without a coordinator accepts another cluster.
+    orphaned_log_s: float = 10.0  # Until another cluster expires the sessions of a silent log.
 
     def __post_init__(self) -> None:
         for name, value in vars(self).items():
@@ -51,6 +54,11 @@ class Timeouts:
     @property
     def kv_scan_interval_s(self) -> float:
         """Between two comparisons of the replicas' KV, so that each has reported meanwhile."""
+        return 2.5 * self.heartbeat_interval_s
+
+    @property
+    def tier_save_delay_s(self) -> float:
+        """From the end of a turn until its KV may be saved, which the replicas must have first."""
         return 2.5 * self.heartbeat_interval_s
 
     @property
@@ -90,7 +98,39 @@ class Timeouts:
         """After an election, workers that have not answered yet are no outage for this long."""
         return 1.5 * self.worker_down_s
 
+    @property
+    def etcd_heartbeat_interval_s(self) -> float:
+        """Between two writes by which an idle coordinator keeps its leadership on etcd."""
+        return 1.5 * self.heartbeat_interval_s
+
+    # Monitoring
+
+    @property
+    def gateway_report_interval_s(self) -> float:
+        """A gateway is down after `process_silence_s`, so it may miss five of these reports."""
+        return self.process_silence_s / 6
+
+    @property
+    def worker_survey_interval_s(self) -> float:
+        """Between two requests for each worker's version, clock and disk state."""
+        return 20 * self.heartbeat_interval_s
+
+    @property
+    def disk_problem_s(self) -> float:
+        """How long a worker reports a transient disk error, so that several surveys see it."""
+        return 5 * self.worker_survey_interval_s
+
     # Sessions
+
+    @property
+    def prefix_recovery_s(self) -> float:
+        """How long sessions and saves wait for recovered blocks to get their tokens."""
+        return self.takeover_grace_s
+
+    @property
+    def opening_reply_s(self) -> float:
+        """How long the reply to `OpenSession` waits for the count of tokens loaded from disk."""
+        return 0.3 * self.request_hold_s
 
     @property
     def migration_delay_s(self) -> float:
@@ -106,6 +146,11 @@ class Timeouts:
     def client_response_s(self) -> float:
         """For a response's headers. A gateway may hold the request, and so may a coordinator."""
         return 3 * self.request_hold_s
+
+    @property
+    def client_chunk_s(self) -> float:
+        """Until a client abandons a stream that has no chunk."""
+        return 4 * self.keepalive_interval_s
 
     # Membership
 
@@ -162,6 +207,9 @@ _INEQUALITIES = (
     ("log_stall_s", "request_hold_s", "generation continues while the log counts as unavailable"),
     ("process_silence_s", "request_hold_s", "a gateway refuses requests during a takeover"),
     ("takeover_grace_s", "request_hold_s", "a gateway refuses requests during a takeover"),
+    ("etcd_heartbeat_interval_s", "leader_s", "a standby replaces an idle coordinator"),
+    ("leader_s", "orphaned_log_s", "another cluster takes the log before the standby does"),
+    ("leader_transfer_s", "worker_lease_s", "another cluster can take workers during a takeover"),
 )
 
 DEFAULT_TIMEOUTS = Timeouts()

@@ -9,10 +9,11 @@ from typing import Any
 import aiohttp
 
 from splitserve.client.liveness import LivenessMonitor
+from splitserve.timeouts import DEFAULT_TIMEOUTS
 
 Json = dict[str, Any]
 
-CHUNK_TIMEOUT_S = 4.0  # A working gateway sends a chunk every second.
+CHUNK_TIMEOUT_S = DEFAULT_TIMEOUTS.client_chunk_s
 
 
 class GatewayError(Exception):

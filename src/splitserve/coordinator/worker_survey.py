@@ -9,8 +9,9 @@ from splitserve.membership.cluster_state import WorkerRecord
 from splitserve.protocol.nodes import DescribeNode, NodeStatus
 from splitserve.rpc.connection import RemoteError
 from splitserve.rpc.pool import PooledEndpoint
+from splitserve.timeouts import DEFAULT_TIMEOUTS
 
-SURVEY_INTERVAL_S = 2.0
+SURVEY_INTERVAL_S = DEFAULT_TIMEOUTS.worker_survey_interval_s
 REPLY_TIMEOUT_S = 0.5  # Also the largest error of a clock offset.
 REQUEST_INTERVAL_S = 0.002  # A burst of replies from many workers would delay tokens.
 

@@ -41,7 +41,6 @@ logger = logging.getLogger(__name__)
 
 DETACH_TIMEOUT_S = 1.0  # A session stays loaded this long without a subscriber.
 CACHE_RETENTION_S = 300.0  # For `DeleteSession.keeps_cache`. A takeover erases such KV at once.
-OPENING_TIMEOUT_S = 1.5  # How long a reply waits for the count of tokens loaded from disk.
 QUEUE_FULL = "the session queue is full"
 
 # Reserves the log's space for a new session without I/O, or returns why there is none.
@@ -330,7 +329,8 @@ class SessionTable:
             delivery.pause_reason = None  # Each token tells its subscribers so.
         if session.state is SessionState.OPENING:
             has_scheduler = session in self._admission.running
-            if not has_scheduler or now - delivery.progressed_at > OPENING_TIMEOUT_S:
+            timeout_s = self._clock.timeouts.opening_reply_s
+            if not has_scheduler or now - delivery.progressed_at > timeout_s:
                 self._complete_opening(session)
         if self._is_attached(session.tag):
             delivery.attached_at = now

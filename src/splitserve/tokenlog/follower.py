@@ -25,10 +25,11 @@ from splitserve.tokenlog.records import (
 )
 from splitserve.tokenlog.store import Item, KeyRange, LogStore
 from splitserve.tokenlog.tail import LogTail
+from splitserve.tokenlog.writer import CHECKPOINT_INTERVAL_S
 
 READ_GROUP_SIZE = 32
 MAX_SESSIONS_PER_FETCH = 256  # A longer fetch could miss batch records, which are soon deleted.
-IDLE_TIMEOUT_S = 10.0  # In log time. It exceeds the lifetime of a batch record.
+IDLE_TIMEOUT_S = 2 * CHECKPOINT_INTERVAL_S  # In log time. It exceeds a batch record's lifetime.
 
 
 @dataclass(slots=True)

@@ -11,6 +11,7 @@ import secrets
 from collections.abc import Sequence, Set
 from typing import NoReturn
 
+from splitserve.timeouts import DEFAULT_TIMEOUTS
 from splitserve.tokenlog.election import replace_leader
 from splitserve.tokenlog.keys import KeySpace
 from splitserve.tokenlog.leadership import Candidate
@@ -21,7 +22,7 @@ from splitserve.tokenlog.waiting import retry_operation, wait_for_first
 
 logger = logging.getLogger(__name__)
 
-ORPHAN_TIMEOUT_S = 10.0  # Far above the takeover timeout, so a cluster's own standby is first.
+ORPHAN_TIMEOUT_S = DEFAULT_TIMEOUTS.orphaned_log_s
 POLL_INTERVAL_S = 2.0
 ERROR_RETRY_DELAY_S = 600.0
 # Format version 1 does not record the retention, and its coordinators cannot return to a log that

@@ -10,13 +10,13 @@ from pathlib import Path
 
 from xxhash import xxh3_64_hexdigest
 
+from splitserve.timeouts import DEFAULT_TIMEOUTS
 from splitserve.worker.interface import CommandError
 
 logger = logging.getLogger(__name__)
 
 LEASE_FILE = "lease-v1"  # The cluster's id and its checksum. The name carries the format version.
-# Outlasts a takeover and a restart of both coordinators. A renamed cluster waits this long.
-LEASE_DURATION_S = 15.0
+LEASE_DURATION_S = DEFAULT_TIMEOUTS.worker_lease_s  # A renamed cluster waits this long.
 
 
 class ClusterLease:

@@ -7,13 +7,15 @@ import math
 import statistics
 from collections.abc import Mapping
 
+from splitserve.coordinator.election.worker_probe import PROBE_INTERVAL_S, SAMPLE_COUNT
 from splitserve.protocol.session import LeaderReport
 from splitserve.rpc.endpoint import CONNECT_TIMEOUT_S
 from splitserve.timeouts import DEFAULT_TIMEOUTS, Timeouts
 
 # If neither coordinator reaches every node, each still gets to serve for a while.
 MIN_STANDBY_S = 10.0
-DEGRADATION_DURATION_S = 2.0  # Longer than one late probe stays in the mean.
+# Longer than one late probe stays in the mean.
+DEGRADATION_DURATION_S = (SAMPLE_COUNT + 2) * PROBE_INTERVAL_S
 MIN_EXCESS_LATENCY_S = 0.012
 MIN_LATENCY_RATIO = 2.0
 TERM_LATENCY_RETENTION_S = 300.0

@@ -20,8 +20,9 @@ from splitserve.gateway.errors import ApiError
 from splitserve.gateway.http.connection import get_connection
 from splitserve.gateway.limits.work_queue import get_work_queue
 from splitserve.gateway.sessions.operations import Choice
+from splitserve.timeouts import DEFAULT_TIMEOUTS
 
-KEEPALIVE_INTERVAL_S = 1.0
+KEEPALIVE_INTERVAL_S = DEFAULT_TIMEOUTS.keepalive_interval_s
 
 _HEADERS = [
     (b"content-type", b"text/event-stream; charset=utf-8"),

@@ -17,8 +17,6 @@ from splitserve.scheduler.sequence import Block, Sequence
 from splitserve.scheduler.tier.client import TierClient
 from splitserve.scheduler.tier.loader import MIN_LOADED_BLOCKS
 
-SAVE_DELAY_S = 0.25  # For the last KV to reach the replicas, and for an immediate follow-up.
-RECOVERY_DELAY_S = 3.0  # After a takeover, until the recovered blocks have their tokens.
 MAX_RUNNING_SAVES = 2
 CONTINUED_SHARE = 0.75  # A chain is not saved if running sequences use this much of it.
 
@@ -51,14 +49,14 @@ class ChainSaver:
         self._client = client
         self._chains: dict[int, _Chain] = {}  # The unsaved ones, by tag and oldest first.
         self._running_count = 0
-        self._recovery_due_at = clock.now + RECOVERY_DELAY_S
+        self._recovery_due_at = clock.now + clock.timeouts.prefix_recovery_s
 
     def add_sequence(self, sequence: Sequence) -> None:
         """Queue the save of a stopped sequence, which must not have released its blocks yet."""
         self.discard_chain(sequence.tag)
         blocks = sequence.blocks[: (len(sequence.tokens) - 1) // self._block_size]
         if len(blocks) >= MIN_LOADED_BLOCKS and self._client.has_workers:
-            due_at = self._clock.now + SAVE_DELAY_S
+            due_at = self._clock.now + self._clock.timeouts.tier_save_delay_s
             self._chains[sequence.tag] = _Chain(sequence.tag, sequence.cache_scope, blocks, due_at)
 
     def expedite_save(self, tag: int) -> None:

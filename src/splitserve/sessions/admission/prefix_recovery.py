@@ -14,7 +14,6 @@ from splitserve.sessions.effects import LoadTags, SendGroupCommand, SessionEffec
 from splitserve.tokenlog.entries import StoredSession
 
 PAGE_SIZE = 64
-WAIT_TIMEOUT_S = 3.0  # After this, a session recomputes its prefix instead of waiting for it.
 
 
 class PrefixRecovery:
@@ -40,7 +39,7 @@ class PrefixRecovery:
     def add_tags(self, tags: Iterable[int]) -> None:
         if new_tags := set(tags):
             self._tags = dict.fromkeys(sorted(new_tags.union(self._tags)))
-            self._wait_deadline = self._clock.now + WAIT_TIMEOUT_S
+            self._wait_deadline = self._clock.now + self._clock.timeouts.prefix_recovery_s
 
     def discard_tag(self, tag: int) -> None:
         """Skip a session that runs again, because its group receives its tokens anyway."""

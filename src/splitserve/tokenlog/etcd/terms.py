@@ -11,6 +11,7 @@ import time
 from collections.abc import Sequence
 
 from splitserve.clock import Clock
+from splitserve.timeouts import DEFAULT_TIMEOUTS
 from splitserve.tokenlog.etcd.client import STATUS_TIMEOUT_S, EtcdClient, EtcdError
 from splitserve.tokenlog.etcd.messages import (
     Request,
@@ -30,7 +31,7 @@ TERM_PREFIX = b"/splitserve-clusters/"  # Lists the cluster names without a scan
 HEARTBEAT_PREFIX = b"/splitserve-heartbeats/"
 SEAL_KEY = b"/splitserve-sealed"  # Exists while the logs migrate to the journal. No term can start.
 
-HEARTBEAT_INTERVAL_S = 0.15
+HEARTBEAT_INTERVAL_S = DEFAULT_TIMEOUTS.etcd_heartbeat_interval_s
 POLL_INTERVAL_S = 0.025
 MAX_POLL_INTERVAL_S = 2.0
 # A poll that is late by more than this means that etcd or this process stalled. The leader may

@@ -5,7 +5,7 @@ import secrets
 import time
 from collections.abc import Sequence
 
-from splitserve.tokenlog.quorum.links import ChangeNotifier, NodeLinks
+from splitserve.tokenlog.quorum.links import STATUS_INTERVAL_S, ChangeNotifier, NodeLinks
 from splitserve.tokenlog.quorum.messages import Commit, GetStatus, Heartbeat, LogNodeStatus, Vote
 from splitserve.tokenlog.quorum.state import Term, estimate_size
 from splitserve.tokenlog.quorum.writer import Writer
@@ -14,7 +14,7 @@ from splitserve.tokenlog.store import LeadershipLostError, Operation, Put
 HEARTBEATS_PER_TIMEOUT = 4
 MIN_RESEND_INTERVAL_S = 0.1
 MAX_RESEND_INTERVAL_S = 0.4
-ROLLBACK_TIMEOUT_S = 3.0  # Longer than a responding node's status can be outdated.
+ROLLBACK_TIMEOUT_S = 6 * STATUS_INTERVAL_S  # A responding node's status is never this old.
 MAX_TRANSACTION_BYTES = 16 * 2**20
 
 

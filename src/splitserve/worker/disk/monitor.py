@@ -9,12 +9,13 @@ from collections import deque
 from collections.abc import Iterator
 
 from splitserve.protocol.worker.reports import DiskStatus
+from splitserve.timeouts import DEFAULT_TIMEOUTS
 from splitserve.worker.disk.throttle import DiskThrottle
 
 logger = logging.getLogger(__name__)
 
 HANG_TIMEOUT_S = 10.0
-PROBLEM_DURATION_S = 10.0  # An event is reported for this long, so that monitoring sees it.
+PROBLEM_DURATION_S = DEFAULT_TIMEOUTS.disk_problem_s
 MIN_MEASURED_BYTES = 128 * 2**10  # The time of a smaller read is mostly latency.
 # A sample of the read rate ends with a burst of this size, or after this much time spent reading.
 SAMPLE_BYTES = 4 * 2**20

@@ -14,14 +14,14 @@ from splitserve.rpc.endpoint import Endpoint
 from splitserve.tensor.device import Device, DeviceError
 from splitserve.worker.disk import monitor as disk_monitor
 from splitserve.worker.interface import CommandError
-from splitserve.worker.weights.blob_downloader import BlobDownloader
+from splitserve.worker.weights.blob_downloader import PEER_TIMEOUT_S, BlobDownloader
 from splitserve.worker.weights.blob_store import BlobStore, has_digest
 from splitserve.worker.weights.blob_transfer import Download
 
 logger = logging.getLogger(__name__)
 
 WRITE_RETRY_INTERVAL_S = 5.0
-RANGE_TIMEOUT_S = 0.25  # An empty reply at this interval tells the reader that the worker is alive.
+RANGE_TIMEOUT_S = PEER_TIMEOUT_S / 8  # Then an empty reply shows that the worker is alive.
 
 
 class BlobLoader:
