@@ -83,7 +83,7 @@ class Standby:
         record = decode_cluster_record(cluster_state)
         self.endpoint.set_addresses(record.list_addresses())
         self._probe.set_workers([worker.address for worker in record.workers if worker.is_member])
-        self.survey.workers = [worker for worker in record.workers if worker.mode != "removed"]
+        self.survey.set_workers([worker for worker in record.workers if worker.mode != "removed"])
         self._groups = {i: describe_followed_group(record, i) for i in record.list_groups()}
         if record.model_fingerprint == self._model_store.model.fingerprint:
             self.get_shards(record.placement)

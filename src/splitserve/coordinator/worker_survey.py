@@ -18,14 +18,17 @@ REQUEST_INTERVAL_S = 0.002  # A burst of replies from many workers would delay t
 
 class WorkerSurvey:
     def __init__(self, endpoint: PooledEndpoint) -> None:
-        self.workers: Sequence[WorkerRecord] = ()
+        self._workers: Sequence[WorkerRecord] = ()
         self._endpoint = endpoint
+
+    def set_workers(self, workers: Sequence[WorkerRecord]) -> None:
+        self._workers = workers
 
     async def run(self, publish_nodes: Callable[[list[NodeStatus]], None]) -> NoReturn:
         while True:
             requests = []
             async with asyncio.TaskGroup() as tasks:
-                for worker in self.workers:
+                for worker in self._workers:
                     requests.append(tasks.create_task(self._describe_worker(worker)))
                     await asyncio.sleep(REQUEST_INTERVAL_S)
             publish_nodes([node for request in requests if (node := request.result())])

@@ -11,7 +11,6 @@ from pathlib import Path
 
 import uvicorn
 from fastapi import FastAPI, Request, Response
-from msgspec.structs import replace
 from starlette.exceptions import HTTPException
 from starlette.middleware.cors import CORSMiddleware
 
@@ -129,8 +128,7 @@ class Gateway:
         self.url = f"{'https' if certificate else 'http'}://{address}"
         host = settings.host if is_loopback(settings.host) else socket.gethostname()
         node_address = format_address(host, self._listener.port)
-        nodes = self._pool.nodes
-        nodes.local = replace(nodes.local, name=settings.name or node_address, address=node_address)
+        self._pool.nodes.set_local_identity(settings.name or node_address, node_address)
         if not certificate and not is_loopback(settings.host):
             logger.warning("without --ssl-cert-file, API keys and prompts are sent unencrypted")
 

@@ -5,7 +5,6 @@ share no state with each other.
 """
 
 import logging
-from array import array
 from collections import Counter
 
 from splitserve.clock import Clock, IntervalTimer
@@ -309,7 +308,7 @@ class SchedulerCore:
             if sequence is None:  # The shadow skipped it, or followed another placement.
                 self.assignments.request_retry(start.assignment_id)
                 return
-            sequence.tokens[sequence.prompt_length :] = array("i", start.token_ids)
+            sequence.replace_outputs(start.token_ids)
             self._scheduler.start_sequence(start.assignment_id, sequence)
             return
         try:

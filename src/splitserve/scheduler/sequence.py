@@ -28,6 +28,9 @@ class Block:
     child_count: int = 0
     is_erased: bool = False  # Its session is gone, so it is freed once nothing depends on it.
 
+    def set_loading(self, is_loading: bool) -> None:
+        self.is_loading = is_loading
+
     def list_chain(self) -> list[Block]:
         """Return the blocks from the root to this one."""
         chain = [self]
@@ -72,6 +75,9 @@ class Sequence:
     @property
     def output_count(self) -> int:
         return len(self.tokens) - self.prompt_length
+
+    def replace_outputs(self, token_ids: Iterable[int]) -> None:
+        self.tokens[self.prompt_length :] = array("i", token_ids)
 
     def append_token(self, token_id: int) -> FinishReason | None:
         """Append a generated token, and return the finish reason if it is the last."""

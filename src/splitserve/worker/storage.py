@@ -88,7 +88,7 @@ class Storage:
             layers, cache, self._device, self._runner, self._weights, *stores
         )
         read_page, blocks = self.layer_loader.pager.read_full_page, self.directory.blocks
-        pool = TierPool(cache, layers, read_page, lambda: not blocks.writes_idle_pages)
+        pool = TierPool(cache, layers, read_page, lambda: blocks.has_urgent_load)
         self.directory.tier.attach_pool(pool)
 
     def detach_pool(self) -> None:

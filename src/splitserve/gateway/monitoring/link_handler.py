@@ -19,7 +19,7 @@ class LinkHandler:
         self._inner = inner
 
     def handle_open(self, connection: Connection) -> None:
-        self._link.connection, self._link.sent_events = connection, None
+        self._link.attach_connection(connection)
         self._inner.handle_open(connection)
 
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
@@ -28,16 +28,14 @@ class LinkHandler:
             self._nodes.handle_message(self._link, message)
             return
         if isinstance(message, Announcement):
-            self._link.announcement = message
-            self._link.clock_offset.add_sample(message.unix_time, time.time())
+            self._link.record_announcement(message, time.time())
         self._inner.handle_message(connection, envelope)
 
     def handle_close(self, connection: Connection) -> None:
         self._inner.handle_close(connection)
-        if self._link.connection is connection:
-            self._link.connection = None
+        self._link.detach_connection(connection)
 
     def record_failure(self, reason: str) -> None:
         if reason != self._link.failure:
             logger.warning("no connection to the coordinator at %s: %s", self._link.address, reason)
-        self._link.failure = reason
+        self._link.record_failure(reason)

@@ -13,7 +13,6 @@ from collections.abc import Callable
 from typing import NoReturn
 
 import msgspec
-from msgspec.structs import replace
 
 from splitserve.gateway.monitoring.clock_skew import describe_skew
 from splitserve.gateway.monitoring.events import describe_changes, describe_node_changes
@@ -88,7 +87,7 @@ class Monitor:
         self._recovery: str | None = None
         self._logged_recovery: str | None = None
         self._recovery_logged_at = -math.inf
-        pool.nodes.on_history = self._restore_history
+        pool.nodes.set_history_handler(self._restore_history)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -99,7 +98,7 @@ class Monitor:
     def report_stopping(self) -> None:
         nodes = self._pool.nodes
         detail = "it got SIGTERM, and is finishing its open requests"
-        nodes.local = replace(nodes.local, state="stopping", detail=detail)
+        nodes.set_local_state("stopping", detail)
         nodes.send_reports(list(self._events))
 
     def get_activity(self) -> Activity:
@@ -147,9 +146,7 @@ class Monitor:
             due_at = time.monotonic() + GATEWAY_REPORT_INTERVAL_S
             await asyncio.sleep(GATEWAY_REPORT_INTERVAL_S)
             delays_s.append(time.monotonic() - due_at)
-            if nodes.local.state != "stopping":
-                state, detail = _describe_loop_delay(statistics.median(delays_s))
-                nodes.local = replace(nodes.local, state=state, detail=detail)
+            nodes.set_local_state(*_describe_loop_delay(statistics.median(delays_s)))
 
     def _restore_history(self, events: list[Event]) -> None:
         """Prepend the events from before this process started, unless it has some already."""

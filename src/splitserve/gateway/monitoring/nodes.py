@@ -41,14 +41,40 @@ class CoordinatorLink:
     clock_offset: ClockOffset = field(default_factory=ClockOffset)
     sent_events: list[Event] | None = None
 
+    def attach_connection(self, connection: Connection) -> None:
+        self.connection = connection
+        self.sent_events = None
+
+    def detach_connection(self, connection: Connection) -> None:
+        if self.connection is connection:
+            self.connection = None
+
+    def record_announcement(self, announcement: Announcement, unix_time: float) -> None:
+        self.announcement = announcement
+        self.clock_offset.add_sample(announcement.unix_time, unix_time)
+
+    def record_failure(self, reason: str) -> None:
+        self.failure = reason
+
 
 class NodeTable:
     def __init__(self, list_responsive_connections: Callable[[], list[Connection]]) -> None:
         """The callable returns the connections of coordinators that answer, the active first."""
         self.local = NodeStatus("gateway", "gateway", "", "healthy", "", VERSION, 0.0)
-        self.on_history: Callable[[list[Event]], None] = lambda events: None
+        self._handle_history: Callable[[list[Event]], None] = lambda events: None
         self._list_responsive_connections = list_responsive_connections
         self._links: list[CoordinatorLink] = []
+
+    def set_history_handler(self, handler: Callable[[list[Event]], None]) -> None:
+        self._handle_history = handler
+
+    def set_local_identity(self, name: str, address: str) -> None:
+        self.local = replace(self.local, name=name, address=address)
+
+    def set_local_state(self, state: str, detail: str) -> None:
+        """Change this gateway's state, unless it is already `stopping`."""
+        if self.local.state != "stopping":
+            self.local = replace(self.local, state=state, detail=detail)
 
     def add_link(self, address: str) -> CoordinatorLink:
         self._links.append(CoordinatorLink(address))
@@ -59,7 +85,7 @@ class NodeTable:
             link.report = message
         else:
             link.sent_events = []
-            self.on_history(message.events)
+            self._handle_history(message.events)
 
     def send_reports(self, events: list[Event]) -> None:
         for link in self._links:

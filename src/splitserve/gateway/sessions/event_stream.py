@@ -80,7 +80,7 @@ class EventStream(Response):
             self._write_events(await self._work_queue.run_call(encode))
         for choice in self._choices:
             write = partial(self._write_tokens, choice)
-            choice.subscription.on_change = partial(self._work_queue.schedule_call, write)
+            choice.subscription.set_change_handler(partial(self._work_queue.schedule_call, write))
         self._check_idle_time()
         try:
             last_events = await self._write_until_finished()

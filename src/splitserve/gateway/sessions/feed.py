@@ -32,7 +32,7 @@ class Subscriber(Protocol):
 
 
 class SessionFeed(Exchange):
-    """Applies updates to `snapshot` in place, and then notifies the `subscribers`.
+    """Applies updates to `snapshot` in place, and then notifies the subscribers.
 
     There is no queue: a reader keeps its own position in `snapshot.token_ids`, so a slow one costs
     no more memory than a fast one and never delays the connection to the coordinator.
@@ -48,7 +48,7 @@ class SessionFeed(Exchange):
     ) -> None:
         """With `request`, create the session unless it exists."""
         self.tenant, self._session_id = key
-        self.subscribers: set[Subscriber] = set()
+        self._subscribers: set[Subscriber] = set()
         self.snapshot: SessionSnapshot | None = None
         self.error: ApiError | None = None  # Final: no update follows it.
         self.is_opening = request is not None
@@ -92,6 +92,16 @@ class SessionFeed(Exchange):
                 lambda channel: FinishSession(channel, self._session_id, self.tenant, "stop"),
                 self.tenant,
             )
+
+    @property
+    def has_subscribers(self) -> bool:
+        return bool(self._subscribers)
+
+    def add_subscriber(self, subscriber: Subscriber) -> None:
+        self._subscribers.add(subscriber)
+
+    def remove_subscriber(self, subscriber: Subscriber) -> None:
+        self._subscribers.discard(subscriber)
 
     def stop_updates(self, *, unsubscribe: bool = True) -> None:
         self._pool.close_exchange(self, unsubscribe=unsubscribe)
@@ -192,14 +202,14 @@ class SessionFeed(Exchange):
             self._retry_timer = None
 
     def _notify_subscribers(self) -> None:
-        if len(self.subscribers) == 1:
-            [subscriber] = self.subscribers
+        if len(self._subscribers) == 1:
+            [subscriber] = self._subscribers
             subscriber.on_change()
         else:  # The client decides how many there are, so this is its tenant's CPU time.
             self._work_queue.schedule_call(self._schedule_notifications)
 
     def _schedule_notifications(self) -> None:
-        for subscriber in self.subscribers:
+        for subscriber in self._subscribers:
             self._work_queue.schedule_call(subscriber.on_change)
 
     def _fail_readers(self, error: ApiError) -> None:

@@ -71,7 +71,7 @@ async def _wait_for_texts(choices: Sequence[Choice]) -> list[str]:
     texts = [""] * len(choices)
     unfinished = list(choices)
     for choice in choices:
-        choice.subscription.on_change = changed.set
+        choice.subscription.set_change_handler(changed.set)
     while True:
         changed.clear()
         for choice in tuple(unfinished):
@@ -227,7 +227,7 @@ class SessionClient:
                 resources.close()
                 self._background_ids.discard(session_id)
 
-        subscription.on_change = release_if_ended
+        subscription.set_change_handler(release_if_ended)
         release_if_ended()
 
     async def _delete_with_retries(self, request: Request, session_ids: Sequence[str]) -> None:

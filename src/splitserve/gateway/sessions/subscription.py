@@ -66,10 +66,13 @@ class Subscription:
         self._feed.finish_session(finish_reason)
         self.close()
 
+    def set_change_handler(self, handler: Callable[[], None]) -> None:
+        self.on_change = handler
+
     def close(self) -> None:
         self.on_change = _ignore_change  # Frees the reader without waiting for a collection.
-        self._feed.subscribers.discard(self)
-        if not self._feed.subscribers:
+        self._feed.remove_subscriber(self)
+        if not self._feed.has_subscribers:
             self._feed.stop_updates()
             self._unregister_feed()
 
@@ -77,7 +80,7 @@ class Subscription:
         if self._key not in self._feeds:
             self._feeds[self._key] = self._create_feed()
         self._feed = self._feeds[self._key]
-        self._feed.subscribers.add(self)
+        self._feed.add_subscriber(self)
 
     def _unregister_feed(self) -> None:
         if self._feeds.get(self._key) is self._feed:

@@ -34,7 +34,7 @@ class ChainLoader:
         def finish_load() -> None:
             self.running_count -= 1
             for block in chain[start:]:
-                block.is_loading = False
+                block.set_loading(False)
             if chain[-1] in sequence.blocks:
                 handle_end(max(self._inventory.count_available_tokens(chain) - cached_count, 0))
             else:
@@ -46,7 +46,7 @@ class ChainLoader:
         if len(chain) - start < MIN_LOADED_BLOCKS or not self._client.has_workers:
             return False
         for block in chain[start:]:
-            block.is_loading = True
+            block.set_loading(True)
         self.running_count += 1
         blocks = self._blocks.compute_keys(sequence.cache_scope, chain)[start:]
         build_command = partial(LoadChain, blocks=blocks)

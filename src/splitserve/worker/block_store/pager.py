@@ -10,6 +10,7 @@ import time
 from collections.abc import Collection
 
 import numpy as np
+from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from splitserve.tensor.device import Blocks, Device, KvRegion
@@ -30,20 +31,23 @@ class Pager:
 
     def __init__(self, cache: KvCache, device: Device, disk: DiskReader) -> None:
         self.cache = cache
-        self.file: BlockFile | None = None  # While it is None, no page is stored or absent.
+        self._file: BlockFile | None = None  # While it is None, no page is stored or absent.
         self.loaded_layers: set[int] = set()
         # By block: whether its pages are on their way to the file, and whether they are due now.
-        self.is_writing = np.zeros(cache.layout.block_count, np.bool_)
-        self.is_write_due = np.zeros(cache.layout.block_count, np.bool_)
+        self._is_writing = np.zeros(cache.layout.block_count, np.bool_)
+        self._is_write_due = np.zeros(cache.layout.block_count, np.bool_)
         self._device = device
         self._disk = disk
         self._pages = cache.table.pages
         self._uncongested_at = time.monotonic()
         self._watermark = int(TAIL_WATERMARK * cache.layout.tail_block_count)
 
+    def attach_file(self, file: BlockFile) -> None:
+        self._file = file
+
     def detach_file(self) -> None:
-        self.file = None
-        self._pages.stored_lengths[:] = self.is_writing[:] = 0
+        self._file = None
+        self._pages.stored_lengths[:] = self._is_writing[:] = 0
         for layer in range(self.cache.layout.layer_count):
             self._lose_pages(layer, self._pages.list_absent_blocks(layer))
 
@@ -56,6 +60,25 @@ class Pager:
             return data if xxh3_64_intdigest(data) == checksum else None
         page = self.cache.read_page(layer, block)
         return page.data if page and page.token_count == block_size else None
+
+    # Writes
+
+    @property
+    def has_due_writes(self) -> bool:
+        return bool(self._is_write_due.any())
+
+    def take_due_writes(self, blocks: Blocks) -> NDArray[np.bool_]:
+        """Return a mask of the `blocks` that must be written now, and clear all such requests."""
+        is_due = self._is_write_due[blocks]
+        self._is_write_due[:] = False
+        return is_due
+
+    def start_write(self, block: int) -> None:
+        """Treat the block's slots as unreadable until `finish_writes`."""
+        self._is_writing[block] = True
+
+    def finish_writes(self) -> None:
+        self._is_writing[:] = False
 
     # Whole layers
 
@@ -100,7 +123,7 @@ class Pager:
 
     def trim_tails(self, layers: Collection[int]) -> None:
         """Release the pages that `layers`, which are sparse, must not or need not keep."""
-        congested_layers = set() if self.file else set(layers)
+        congested_layers = set() if self._file else set(layers)
         tail_block_count = self.cache.layout.tail_block_count
         for layer in layers:
             blocks = self._pages.list_resident_blocks(layer)
@@ -113,7 +136,7 @@ class Pager:
             if len(blocks) - len(released_blocks) > CONGESTION_WATERMARK * tail_block_count:
                 congested_layers.add(layer)
         self.cache.set_congested_layers(congested_layers)
-        if not (self.file and congested_layers):
+        if not (self._file and congested_layers):
             self._uncongested_at = time.monotonic()
         elif time.monotonic() - self._uncongested_at > CONGESTION_TIMEOUT_S:
             self._disk.monitor.record_problem("the disk is too slow for the KV of its backups")
@@ -160,8 +183,8 @@ class Pager:
         blocks = resident_blocks[np.argsort(ages, kind="stable")]
         is_dirty = pages.valid_lengths[layer, blocks] > pages.stored_lengths[layer, blocks]
         is_surplus = np.arange(len(blocks))[::-1] >= min(is_partial.sum(), self._watermark)
-        self.is_write_due[blocks[is_surplus & is_dirty]] = True
-        is_dirty |= self.is_writing[blocks]
+        self._is_write_due[blocks[is_surplus & is_dirty]] = True
+        is_dirty |= self._is_writing[blocks]
         # Beyond the limit, newer clean pages leave too, and only then do dirty ones lose tokens.
         count = max((is_surplus & ~is_dirty).sum(), len(blocks) - layout.tail_block_count)
         return blocks[np.argsort(is_dirty, kind="stable")[:count]]
@@ -169,7 +192,7 @@ class Pager:
     def _make_absent(self, layer: int, blocks: Blocks) -> None:
         """Keep only the stored tokens of the pages."""
         pages = self._pages
-        pages.stored_lengths[layer, blocks[self.is_writing[blocks]]] = 0  # Not readable so far.
+        pages.stored_lengths[layer, blocks[self._is_writing[blocks]]] = 0  # Not readable so far.
         stored_lengths = pages.stored_lengths[layer, blocks]
         truncated_blocks = blocks[pages.valid_lengths[layer, blocks] > stored_lengths]
         pages.valid_lengths[layer, blocks] = pages.absent_lengths[layer, blocks] = stored_lengths
@@ -202,11 +225,11 @@ class Pager:
         self, layer: int, blocks: Blocks, target: memoryview, first_block: int = 0
     ) -> bool:
         """Read absent pages, and lose those that are damaged. Return False after a disk error."""
-        if self.file is None or not len(blocks):
+        if self._file is None or not len(blocks):
             return not len(blocks)
         pages, is_readable = self._pages, True
         checksums = pages.slot_checksums[layer].copy()
-        reader = ImageReader(self._disk, self.file, layer, target, first_block)
+        reader = ImageReader(self._disk, self._file, layer, target, first_block)
         try:
             failed = await reader.read_pages(blocks, checksums[blocks])
         except OSError as error:
@@ -222,7 +245,7 @@ class Pager:
 
     async def _read_slots(self, layer: int, slots: list[int]) -> list[bytes]:
         """Return unverified pages, which are empty after a disk error."""
-        if file := self.file:
+        if file := self._file:
             try:
                 return (await self._disk.run_jobs([lambda: file.read_slots(layer, slots)]))[0]
             except OSError as error:

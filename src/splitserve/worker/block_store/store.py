@@ -35,7 +35,7 @@ class BlockStore:
 
     def __init__(self, directory: BlockDirectory, *, is_enabled: bool = True) -> None:
         self.problem: str | None = None  # Set from a failure until the file is complete again.
-        self.writes_idle_pages = True  # Cleared while an urgent load needs the disk.
+        self.has_urgent_load = False
         self._retry_delay_s = MIN_RETRY_DELAY_S
         self._directory = directory
         self.is_enabled = is_enabled
@@ -58,6 +58,10 @@ class BlockStore:
         if self._task:
             self._task.cancel()
 
+    def set_urgent_load(self, *, is_running: bool) -> None:
+        """Postpone the writes of idle pages while a load of served layers needs the disk."""
+        self.has_urgent_load = is_running
+
     def request_write(self) -> None:
         self._write_request.set()
 
@@ -77,7 +81,8 @@ class BlockStore:
 
         while True:
             try:
-                pager.file = file = await self._open_file(pager.cache)
+                file = await self._open_file(pager.cache)
+                pager.attach_file(file)
                 finish_restore()
                 await self._store_changes(pager, file)
             except Exception as error:  # Whatever the cause, the worker can serve meanwhile.
@@ -119,7 +124,7 @@ class BlockStore:
     async def _write_batches(self, write_back: WriteBack, file: BlockFile) -> int:
         """Write the updates that are due, and return their number."""
         update_count = 0
-        async for batch in write_back.generate_batches(includes_idle=self.writes_idle_pages):
+        async for batch in write_back.generate_batches(includes_idle=not self.has_urgent_load):
             await self._run_blocking(file.write_blocks, batch)
             update_count += len(batch)
         return update_count

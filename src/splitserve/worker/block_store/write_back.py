@@ -48,7 +48,7 @@ class WriteBack:
                 or index == len(due_blocks)
             ):
                 yield batch
-                self._pager.is_writing[:] = False
+                self._pager.finish_writes()
                 batch, batch_bytes = [], 0
 
     def _scan_blocks(self, idle_timeout_s: float) -> list[tuple[int, NDArray[np.bool_]]]:
@@ -65,15 +65,14 @@ class WriteBack:
         is_obsolete = self._file.slot_lengths.take(blocks, axis=1) != stored_lengths
         is_idle = self._change_times[blocks] + idle_timeout_s <= now
         is_full = valid_lengths == table.block_size
-        is_due = is_dirty & (is_full | is_idle | self._pager.is_write_due[blocks])
-        self._pager.is_write_due[:] = False
+        is_due = is_dirty & (is_full | is_idle | self._pager.take_due_writes(blocks))
         self._is_pending[blocks] = is_dirty.any(axis=0)
         indices = np.flatnonzero((is_due | is_obsolete).any(axis=0))
         return list(zip(blocks[indices].tolist(), is_due.T[indices], strict=True))
 
     async def _prepare_update(self, block: int, is_due: NDArray[np.bool_]) -> BlockUpdate:
         pages, contents = self._pages, {}
-        self._pager.is_writing[block] = True
+        self._pager.start_write(block)
         chunk_page_count = max(CHUNK_BYTES // self._file.page_bytes, 1)
         for index, layer in enumerate(np.flatnonzero(is_due).tolist()):
             if index % chunk_page_count == 0:

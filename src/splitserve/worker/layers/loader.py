@@ -90,7 +90,7 @@ class LayerLoader:
 
     def handle_tick(self) -> None:
         self._pager.trim_tails(self._list_disk_layers())
-        if self._pager.is_write_due.any():
+        if self._pager.has_due_writes:
             self._block_store.request_write()
 
     def close(self) -> None:
@@ -151,9 +151,8 @@ class LayerLoader:
         pending = [layer for layer in layers.targets if layers.residency[layer] < Residency.MEMORY]
         urgent = [layer for layer in pending if layer in served]
         # A download takes long, and leaves the disk idle.
-        self._block_store.writes_idle_pages = (
-            not urgent or layers.residency[urgent[0]] == Residency.STAGING
-        )
+        is_reading = bool(urgent) and layers.residency[urgent[0]] != Residency.STAGING
+        self._block_store.set_urgent_load(is_running=is_reading)
         self._log_urgent_load(is_running=bool(urgent))
         if not urgent and served <= layers.definitions.keys():
             self._served_loaded.set()
