@@ -5,11 +5,11 @@ route. Prefill, decode, failover and the rebuild of a lost shard all follow from
 """
 
 from collections import Counter
-from collections.abc import Iterable, KeysView, ValuesView
+from collections.abc import Iterable, KeysView, Mapping, ValuesView
 
 from splitserve.clock import Clock
 from splitserve.placement.replication import ReplicationPolicy
-from splitserve.placement.topology import Route
+from splitserve.placement.topology import ReplicaId, Route
 from splitserve.scheduler.batching.pipeline import Cursor, Pipeline
 from splitserve.scheduler.health.isolation import IsolationTable
 from splitserve.scheduler.kv.inventory import KvInventory
@@ -232,7 +232,7 @@ class CursorTable:
                 start = computed_count
             if owner := self._find_prefill_owner(sequence, start):
                 cursor = previous.create_waiter(owner)
-            elif self._should_await_reports(previous, route):
+            elif self._should_await_reports(previous, computed_counts):
                 cursor = previous
             else:
                 cursor = self._start_cursor(previous, route, start)
@@ -240,14 +240,15 @@ class CursorTable:
         if cursor.prefill_owner:
             self._has_waiters = True
 
-    def _should_await_reports(self, waiter: Cursor, route: Route) -> bool:
+    def _should_await_reports(self, waiter: Cursor, counts: Mapping[ReplicaId, int]) -> bool:
         """Return whether a prompt's preferred route may have yet to report the shared prefix.
 
-        On `route`, the sequence would soon have to move, which repeats a few rows.
+        The sequence would otherwise repeat rows, either now or when it moves to that route.
         """
         if not waiter.prefill_owner or waiter.sequence.output_count or not self._policy.streams_kv:
             return False
-        if route == self.router.preferred_routes[waiter.replica_index]:
+        route = self.router.preferred_routes[waiter.replica_index]
+        if not route or min(counts[replica_id] for replica_id in route) == max(counts.values()):
             return False
         return waiter.record_computed_prefix(self._clock.now) < self._clock.timeouts.kv_report_s
 
