@@ -138,8 +138,14 @@ def inject_overlapping_faults(world, seed):
     faults = [disturb_network, *rng.sample(WORKER_FAULTS + OTHER_FAULTS, rng.randint(1, 6))]
     if seed % 4 == 1:  # Other faults rarely make the outcome depend on the fencing of peers.
         faults += [restart_with_frames_in_flight] * 2
-    healed_at = 0
-    for _ in range(rng.randint(4, 14)):
+    inject_and_heal_faults(world, faults, fault_count=rng.randint(4, 14))
+    world.check_recovery()
+    return world
+
+
+def inject_and_heal_faults(world, faults, fault_count):
+    rng, healed_at = world.rng, 0
+    for _ in range(fault_count):
         world.engine.run_for(rng.choice([0.003, 0.03, 0.3, 1, 2]))
         duration_s = draw_duration(world)
         rng.choice(faults)(world, rng.choice(world.workers), duration_s)
@@ -148,8 +154,6 @@ def inject_overlapping_faults(world, seed):
     for worker in world.workers:
         world.change_worker("add", worker.name)
     world.engine.run_for(0.5)
-    world.check_recovery()
-    return world
 
 
 def inject_single_faults(world, extra_stall_s=0):

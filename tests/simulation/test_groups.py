@@ -1,4 +1,4 @@
-"""Routing between replica groups, evacuation, and groups that drain and join."""
+"""Routing between replica groups, migration, and groups that drain and join."""
 
 import itertools
 from array import array

@@ -17,7 +17,7 @@ from tests.simulation.scenarios import (
     OTHER_FAULTS,
     WORKER_FAULTS,
     disturb_network,
-    draw_duration,
+    inject_and_heal_faults,
 )
 from tests.simulation.world import World
 
@@ -58,18 +58,9 @@ def check_recovery(world):
 
 def run_standby_faults(seed):
     world = start_world(seed, list(Replication)[seed % len(Replication)])
-    rng, healed_at = world.rng, 0
     faults = [kill_scheduler, force_takeover] * 2 + [pause_standby, kill_shadow, disturb_network]
-    faults += rng.sample(WORKER_FAULTS + OTHER_FAULTS, 4)
-    for _ in range(10):
-        world.engine.run_for(rng.choice([0.003, 0.03, 0.3, 1, 2]))
-        duration_s = draw_duration(world)
-        rng.choice(faults)(world, rng.choice(world.workers), duration_s)
-        healed_at = max(healed_at, world.engine.now + duration_s)
-    world.engine.run_for(healed_at - world.engine.now + 1.5)
-    for worker in world.workers:
-        world.change_worker("add", worker.name)
-    world.engine.run_for(0.5)
+    faults += world.rng.sample(WORKER_FAULTS + OTHER_FAULTS, 4)
+    inject_and_heal_faults(world, faults, fault_count=10)
     check_recovery(world)
 
 

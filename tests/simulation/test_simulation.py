@@ -60,7 +60,7 @@ def run_verification_with_damaged_kv(seed):
     world.check_recovery()
 
 
-@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("seed", [*range(10), 37, 39])
 def test_verification_withholds_wrong_tokens_and_fences_the_worker(seed):
     run_verification_with_damaged_kv(seed)
 

@@ -57,7 +57,7 @@ def test_sessions_spread_over_the_groups_and_leave_one_that_lost_its_shard(clust
         cluster.wait_for_status(lambda s: list_session_counts(s) == [2, 2, 2], "an even load")
         for worker in status["shards"][0]["workers"]:
             cluster.inject_fault("kill", worker)
-        cluster.wait_for_status(lambda s: list_session_counts(s) == [0, 3, 3], "an evacuation")
+        cluster.wait_for_status(lambda s: list_session_counts(s) == [0, 3, 3], "a migration")
         load.start_stream(create_body(seed=100))
         load.wait_for_progress()
         for worker in status["shards"][0]["workers"]:

@@ -80,7 +80,7 @@ async def test_deposed_leader_cannot_commit(store):
     await commit_operations(store)
     async with run_coordinator(store) as current:
         old = Coordinator(store, old_election, 3600)
-        with pytest.raises(LeadershipLostError):
+        with pytest.raises(LeadershipLostError, match=r"has ended|is not the leader"):
             await old.commit_entries(create_entry(1))
         assert (old.committed_count, current.leadership.epoch) == (0, 2)
         assert await current.count_keys() == {"leader": 1}

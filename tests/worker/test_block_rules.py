@@ -33,7 +33,7 @@ def merge_steps(first, second):
 def test_segments_depend_on_earlier_segments(worker):
     assert worker.run_step(create_step(CHAIN, TOKENS[:10])).outputs == compute_reference(TOKENS)[9]
     assert worker.get_states() == {3: (1, 4), 1: (2, 4), 2: (3, 2)}
-    assert set(worker.get_report().headers) == set(CHAIN)
+    assert worker.get_report().headers == sorted(CHAIN, key=lambda header: header.block)
 
 
 def test_step_is_checked_when_it_executes(worker):

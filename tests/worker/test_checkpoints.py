@@ -1,6 +1,7 @@
 """Writing, erasing and restoring KV checkpoints, on real sockets and kernels."""
 
 import errno
+import math
 import shutil
 import threading
 
@@ -66,7 +67,10 @@ async def wait_for_checkpoint(client, stored, erased=()):
     await wait_until(has_expected_blocks)
 
 
-async def test_restarted_worker_continues_from_its_full_blocks(start_worker, tmp_path, hang_disk):
+async def test_restarted_worker_continues_from_its_full_blocks(
+    start_worker, tmp_path, hang_disk, monkeypatch
+):
+    monkeypatch.setattr(write_back, "IDLE_TIMEOUT_S", math.inf)  # The partial block stays unstored.
     client = await prepare_worker(await start_worker())
     expected = await run_step(client)
     await wait_for_checkpoint(client, read_full_blocks(client))
@@ -77,7 +81,7 @@ async def test_restarted_worker_continues_from_its_full_blocks(start_worker, tmp
 
     restarted = await prepare_worker(await start_worker(tmp_path / "copy"))
     states = await restarted.get_states()
-    assert {block: state for block, state in states.items() if block not in (0, 7)} == FULL_STATES
+    assert {block: state for block, state in states.items() if block} == FULL_STATES
     assert await run_step(restarted, start=48) == expected
 
 

@@ -166,7 +166,8 @@ class Client:
                 is_first_chunk = False
                 self._record_event(turn, "opened")
 
-            for token_id in (chunk.choices[0].token_ids or ()) if chunk.choices else ():
+            token_ids = chunk.choices[0].token_ids if chunk.choices else None
+            for token_id in token_ids or ():
                 if position >= len(known_token_ids):
                     turn.append_token(token_id, now)
                 elif token_id != known_token_ids[position]:

@@ -67,6 +67,8 @@ class RedundancySet:
 
 
 class FaultScheduler:
+    """Injects a run's faults, heals them, and records both in its history."""
+
     def __init__(
         self,
         settings: FaultSettings,

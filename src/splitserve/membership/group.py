@@ -72,7 +72,10 @@ class Group:
         return [member for member in self.members.values() if shard in member.assignment.shards]
 
     def list_slot_members(self, slot: Slot) -> list[GroupMember]:
-        """A slot has several members while one drains, or is down and has a substitute."""
+        """Return the members in `slot`.
+
+        A slot has several members while one drains, or is down and has a substitute.
+        """
         return [member for member in self.members.values() if member.slot == slot]
 
     def is_redundant(self, member: GroupMember) -> bool:

@@ -73,7 +73,8 @@ class Model:
             buffers[group] = create_buffer(handle, packed.size, packed.read_range)
             weights |= packed.weights
 
-        for layer in layers if include_padding else ():
+        padded_layers = layers if include_padding else ()
+        for layer in padded_layers:
             size = self._layer_bytes - buffers[f"layer-{layer}"].size
             if size > 0:
                 group = f"padding-{layer}"

@@ -130,7 +130,10 @@ class BulkPacer:
     def finish_request(
         self, request: PacedRequest, byte_count: int, now: float, replied_at: float
     ) -> None:
-        """`replied_at` is on the source's clock. Any delay before it is not queueing."""
+        """Record the reply to a paced request.
+
+        `replied_at` is on the source's clock. Any delay before it is not queueing.
+        """
         self._in_flight_bytes -= request.size
         self._delivered_bytes += byte_count
         self._round_trip_s = max(now - request.sent_at, 1e-6)

@@ -29,7 +29,10 @@ MIN_RETRY_DELAY_S = 0.2
 
 @dataclass(slots=True)
 class _IndexRequest:
-    """Its delay doubles, because a tag can be absent from the log for good."""
+    """When to request a session's tokens again.
+
+    Its delay doubles, because a tag can be absent from the log for good.
+    """
 
     due_at: float = 0.0
     delay_s: float = MIN_RETRY_DELAY_S
@@ -51,7 +54,10 @@ class ShadowCore:
         self.group = group
 
     def apply_listing(self, worker_id: int, query: ListBlocks, listing: BlockList) -> None:
-        """Raises `InvalidMessageError` for a listing that no correct worker sends."""
+        """Apply a worker's reply to `query`.
+
+        Raises `InvalidMessageError` for a listing that no correct worker sends.
+        """
         if worker_id in self.group.addresses:
             placement = self.group.placement
             validate_blocks(listing, placement.block_count, placement.block_size)

@@ -60,7 +60,10 @@ class CommitQueue:
     def append_tokens(
         self, entry: TokensAppended, on_commit: Callable[[TokensAppended], None]
     ) -> None:
-        """`on_commit` gets each row of `entry` once, in one call unless some are deferred."""
+        """Queue generated tokens for the next commit.
+
+        `on_commit` gets each row of `entry` once, in one call unless some are deferred.
+        """
 
         def release_rows() -> None:
             committed, deferred = entry.split_rows(self._deferred_tags)

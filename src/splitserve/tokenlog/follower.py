@@ -56,7 +56,9 @@ class FollowedSession:
 
 
 class LogFollower:
-    """Only one of its coroutines may run at a time.
+    """Keeps a standby's copy of the log's active sessions.
+
+    Only one of its coroutines may run at a time.
 
     They raise `StoreError` or `DamagedRecordError`, after which they can be called again.
     """

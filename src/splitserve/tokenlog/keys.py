@@ -65,7 +65,10 @@ class KeySpace:
         return self.get_session_prefix(tag) + b"header"
 
     def get_segment_key(self, tag: int, start: int | None) -> bytes:
-        """`start` is None for a segment that has a finish reason and no tokens."""
+        """Return the key of one segment of a session's tokens.
+
+        `start` is None for a segment that has a finish reason and no tokens.
+        """
         suffix = b"end" if start is None else b"%08x" % start
         return self.get_session_prefix(tag) + b"tokens/" + suffix
 

@@ -33,14 +33,20 @@ class Leadership:
         return self.record.cluster_id
 
     def build_first_transaction(self) -> list[Put]:
-        """The epoch must not be used until this transaction is committed."""
+        """Return the operations that start the term.
+
+        The epoch must not be used until this transaction is committed.
+        """
         return [Put(self.keys.leader, encode_record(self.keys.leader, self.record))]
 
 
 def decide_leadership(
     keys: KeySpace, candidate: Candidate, leader: Item | None, state: Item | None
 ) -> Leadership:
-    """`leader` and `state` are the stored records, read after the previous leader was fenced."""
+    """Derive the new term's leadership.
+
+    `leader` and `state` are the stored records, read after the previous leader was fenced.
+    """
     cluster_state = None
     if state:
         cluster_state = decode_record(state.key, state.value, StateRecord).cluster_state

@@ -68,10 +68,15 @@ class LogListener(Protocol):
     def handle_expiry(self, tags: Sequence[int]) -> None: ...
 
     def is_session_loaded(self, tag: int) -> bool:
-        """A loaded session does not expire."""
+        """Return whether the coordinator has the session in memory.
+
+        A loaded session does not expire.
+        """
 
 
 class TokenLog:
+    """Commits a term's entries to the store, and loads sessions from it."""
+
     def __init__(
         self,
         store: LogStore,

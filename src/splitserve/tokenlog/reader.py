@@ -108,7 +108,10 @@ class SnapshotReader:
     async def read_sessions(
         self, indexes: Mapping[int, IndexRecord], tail: Mapping[int, Segment]
     ) -> list[StoredSession]:
-        """`tail` has the tokens that were only in batch records at this reader's revision."""
+        """Read sessions from their stored records.
+
+        `tail` has the tokens that were only in batch records at this reader's revision.
+        """
         records = await self.read_session_records(list(indexes))
         prompts = await self.read_prompts(indexes)
         sessions = []

@@ -50,7 +50,10 @@ class SpaceLedger:
         self._pending_sessions = OrderedDict[bytes, _PendingSession]()
 
     def get_used_bytes(self, usage: StoreUsage) -> int:
-        """The measurement lags behind a burst, and the estimate lacks other clusters' data."""
+        """Return the log's size, from both a measurement and an estimate.
+
+        The measurement lags behind a burst, and the estimate lacks other clusters' data.
+        """
         return max(usage.used_bytes, self._stored_bytes) + self._reserved_bytes
 
     def reserve_space(self, index: IndexRecord, usage: StoreUsage, now: float) -> str | None:

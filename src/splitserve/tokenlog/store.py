@@ -46,7 +46,10 @@ class KeyRange(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
     @classmethod
     def from_prefix(cls, prefix: bytes, limit: int = 0, keys_only: bool = False) -> "KeyRange":
-        """The last byte of `prefix` must be below 0xFF."""
+        """Return the range of the keys that start with `prefix`.
+
+        The last byte of `prefix` must be below 0xFF.
+        """
         return cls(prefix, prefix[:-1] + bytes([prefix[-1] + 1]), limit, keys_only)
 
 

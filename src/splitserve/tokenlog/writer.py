@@ -120,6 +120,8 @@ class Batch:
 
 
 class LogWriter:
+    """Turns a term's entries into transactions, with their checkpoints and expiries."""
+
     def __init__(self, keys: KeySpace, leader: LeaderRecord, catalog: Catalog) -> None:
         self._is_recovered = False
         self.queue: deque[LogEntry] = deque()
@@ -293,7 +295,10 @@ class LogWriter:
         return True
 
     def _add_session(self, batch: Batch, entry: SessionOpened, now: float) -> bool:
-        """A long prompt spans transactions. The last one makes the session visible."""
+        """Add the records of a new session to the batch.
+
+        A long prompt spans transactions. The last one makes the session visible.
+        """
         if self._unwritten_chunks is None:
             chunks = split_prompt(entry.request.tenant, entry.request.prompt)
             self._unwritten_chunks = {
@@ -384,6 +389,9 @@ def _build_header(entry: SessionOpened) -> HeaderRecord:
 
 
 def _check_record_size(record: Record) -> None:
-    """A store would reject a larger record on every retry, which would block the log."""
+    """Reject a record above the size limit.
+
+    A store would reject a larger record on every retry, which would block the log.
+    """
     if (size := len(msgspec.msgpack.encode(record))) > MAX_RECORD_SIZE:
         raise ValueError(f"{type(record).__name__} has {size} bytes, above {MAX_RECORD_SIZE}")

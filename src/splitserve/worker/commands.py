@@ -77,7 +77,10 @@ class CommandExecutor:
     async def execute_command(
         self, command: DeviceCommand | ReadBlob, connection: Connection
     ) -> Data | Done | LoadProgress:
-        """Raises `CommandError` or `DeviceError`, or the error of a request to another node."""
+        """Execute a device command, and return its reply.
+
+        Raises `CommandError` or `DeviceError`, or the error of a request to another node.
+        """
         if isinstance(command, ReadBlob):
             return await self._read_blob(command)
         if isinstance(command, LoadBlob):

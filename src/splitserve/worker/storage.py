@@ -46,7 +46,10 @@ def open_directory(
     tier_size: int = 0,
     disk_rates_path: Path | None = None,
 ) -> WorkerDirectory:
-    """Raises `UserError` if `path` is unusable."""
+    """Open the stores in a worker's directory.
+
+    Raises `UserError` if `path` is unusable.
+    """
     monitor = DiskMonitor(DiskThrottle(disk_rates_path) if disk_rates_path else None)
     chains = ChainStore(path, tier_size if stores_kv else 0, monitor)
     return WorkerDirectory(

@@ -48,7 +48,8 @@ class ShadowClient:
         """Return the next tags to index: running and just ended sessions, then the newest."""
         urgent_tags = [tag for tag in self._running_requests if not is_running(tag)]
         urgent_tags += filter(is_running, self._requested_tags)
-        self.is_ready |= self._has_listing and len(urgent_tags) <= max_count
+        if self._has_listing and len(urgent_tags) <= max_count:
+            self.is_ready = True
         tags = list(islice(dict.fromkeys(urgent_tags) | self._requested_tags, max_count))
         for tag in tags:
             self._requested_tags.pop(tag, None)

@@ -90,14 +90,20 @@ def _is_bare_authority(origin: str) -> bool:
 
 
 def _check_host(headers: Headers) -> None:
-    """A web page whose name is rebound to loopback sends no Origin, and can read the response."""
+    """Reject a request whose `Host` header suggests DNS rebinding.
+
+    A web page whose name is rebound to loopback sends no Origin, and can read the response.
+    """
     if "Host" in headers and not _names_loopback(_HOST, headers["Host"]):
         message = "Host must be localhost or a loopback address unless the gateway has an --api-key"
         raise ApiError(403, "host_not_allowed", message, "Host")
 
 
 def _check_origin(headers: Headers) -> None:
-    """Any web page can make a browser send a request to loopback, where no key may be required."""
+    """Reject a browser's request from an origin that is not allowed.
+
+    Any web page can make a browser send a request to loopback, where no key may be required.
+    """
     if "Origin" in headers:
         is_allowed = _names_loopback(_ORIGIN, headers["Origin"])
     else:  # The GET for an image or a script has no Origin.

@@ -19,7 +19,10 @@ class ClockOffset:
         self._samples.append(send_time - receive_time)
 
     def estimate_seconds(self) -> float:
-        """A message's delay only lowers its sample, so the highest is the most accurate."""
+        """Return the offset of the peer's clock.
+
+        A message's delay only lowers its sample, so the highest is the most accurate.
+        """
         return max(self._samples)
 
 

@@ -65,6 +65,8 @@ class Activity(msgspec.Struct):
 
 
 class Monitor:
+    """Polls the cluster's status, and derives events, traffic history and recovery estimates."""
+
     def __init__(
         self, pool: CoordinatorPool, metrics: Metrics, get_longest_gap: Callable[[], float]
     ) -> None:
@@ -193,9 +195,10 @@ class Monitor:
         logger.log(logging.INFO if severity == "info" else logging.WARNING, "%s", message)
 
     def _estimate_recovery(self, status: ClusterStatus | None, now: float) -> None:
+        workers = status.workers if status else []
         lags: dict[tuple[str, WorkerState], int] = {
             (w.name, w.state): w.missing_weight_bytes if w.state == "loading" else w.lag_tokens
-            for w in (status.workers if status else ())
+            for w in workers
             if w.state in RATE_WINDOWS_S
         }
         self._lags = {

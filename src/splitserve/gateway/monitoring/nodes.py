@@ -112,7 +112,10 @@ class NodeTable:
         return status
 
     def list_nodes(self, status: ClusterStatus | None) -> list[NodeStatus]:
-        """Without `status`, the workers are omitted."""
+        """Return the status of every node.
+
+        Without `status`, the workers are omitted.
+        """
         reported = self._merge_reports()
         others = [node for _, node in sorted(reported.items()) if node.role != "worker"]
         workers = [_describe_worker(w, reported) for w in status.workers] if status else []
@@ -126,8 +129,10 @@ class NodeTable:
         """Prefer the active coordinator's view. A standby may remember more gateways."""
         nodes: dict[tuple[str, str], NodeStatus] = {("gateway", self.local.name): self.local}
         for index, link in enumerate(self._list_responsive_links()):
+            if link.report is None:
+                continue
             link_offset_s = link.clock_offset.estimate_seconds()
-            for node in link.report.nodes if link.report else ():
+            for node in link.report.nodes:
                 # One coordinator may know a log node only by its address.
                 if (node.role, node.name) in nodes or (index and node.role == "log"):
                     continue

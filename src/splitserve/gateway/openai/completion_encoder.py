@@ -70,7 +70,10 @@ class CompletionEncoder:
         return chunk | {"position": usage["completion_tokens"], "choices": choices, "usage": usage}
 
     def build_summary(self) -> Json:
-        """The status is that of the first choice that has not completed, if there is one."""
+        """Summarize the session's choices.
+
+        The status is that of the first choice that has not completed, if there is one.
+        """
         choices = [_summarize_choice(reader) for reader in self._readers]
         status = min(choices, key=lambda c: (bool(c["finish_reason"]), c["status"] == "completed"))
         usage = self._build_usage()

@@ -133,7 +133,10 @@ def build_session_requests(
 
 
 def normalize_user(user: object) -> str:
-    """No `user` is refused, since it affects no token. An object counts as its `id`."""
+    """Convert the `user` field to a string.
+
+    No `user` is refused, since it affects no token. An object counts as its `id`.
+    """
     if isinstance(user, dict):
         user = user.get("id")
     return str(user)[:MAX_USER_LENGTH] if isinstance(user, str | int) else ""

@@ -38,7 +38,10 @@ def get_referenced_id(item: Any) -> str | None:
 
 
 def convert_items(items: list[Any], stored_items: Mapping[str, Json]) -> list[Message]:
-    """`stored_items` has the target of every `item_reference`. Raises `RequestError`."""
+    """Convert input items to chat messages.
+
+    `stored_items` has the target of every `item_reference`. Raises `RequestError`.
+    """
     messages: list[Message] = []
     for index, item in enumerate(items):
         path = f"input[{index}]"

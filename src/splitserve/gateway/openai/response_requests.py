@@ -98,7 +98,10 @@ def parse_response_request(
     tokenizer: Tokenizer,
     context_length: int,
 ) -> tuple[Generation, ResponseMetadata]:
-    """`history` is the conversation of `previous_response_id`. Raises `RequestError`."""
+    """Validate the body of a request for a response.
+
+    `history` is the conversation of `previous_response_id`. Raises `RequestError`.
+    """
     request = parse_object(body, ResponseRequest)
     messages = request.list_messages(history, stored_items)
     prompt = request.encode_messages(messages, tokenizer)

@@ -35,6 +35,8 @@ CONCURRENT_FETCH_COUNT = 32  # Each read of an ended response waits for the toke
 
 
 class ResponseRoutes:
+    """Handles the routes under `/v1/responses`."""
+
     def __init__(
         self, pool: CoordinatorPool, tokenizer: Tokenizer, sessions: SessionClient
     ) -> None:

@@ -33,7 +33,10 @@ class ReplyWindow:
             self._semaphore.release_permit(self._permits.pop(channel))
 
     def abandon_request(self, channel: int) -> None:
-        """The reply to a request that was sent may be in transit, or may never come."""
+        """Stop waiting for a request's reply.
+
+        The reply to a request that was sent may be in transit, or may never come.
+        """
         if channel in self._permits and self._permits[channel].is_granted:
             loop = asyncio.get_running_loop()
             loop.call_later(ABANDONED_REPLY_TIMEOUT_S, self.release_channel, channel)

@@ -69,7 +69,8 @@ class ToolCallParser:
                 start, end = match.start(), match.end() - 1
                 break
         self._pending_text = text[end:]
-        self._has_content |= start > 0
+        if start > 0:
+            self._has_content = True
         return text[:start]
 
     def _read_arguments(self) -> bool:

@@ -154,7 +154,10 @@ class Pipeline:
         self.requeue_cursor(cursor)
 
     def take_batch(self, token_budget: int, max_prompt_rows: int = MAX_STEP_ROWS) -> list[Chunk]:
-        """`max_prompt_rows` does not limit the recomputation of an interrupted answer's KV."""
+        """Remove the rows of the next step from the queues, and return them.
+
+        `max_prompt_rows` does not limit the recomputation of an interrupted answer's KV.
+        """
         if self._isolated_queue:
             return [self._take_isolated_chunk(token_budget)]
         chunks = self._take_decode_chunks(self._decode_queue)

@@ -87,7 +87,10 @@ class PrefillWindow:
         self.confirmed_size = min(self.confirmed_size, self.size)
 
     def _shrink_to_token_time(self, load: int) -> None:
-        """A size that suited a longer token time would stall the sequences at the next prompt."""
+        """Limit the window to what the current token time allows.
+
+        A size that suited a longer token time would stall the sequences at the next prompt.
+        """
         size, token_time_s = self.confirmed_size, self._token_time.predict_duration(load)
         if token_time_s < MIN_TOKEN_TIME_RATIO * self._sized_for_s:
             # Squared, because an overestimated token time has also hidden the rows' cost.

@@ -62,8 +62,8 @@ class AvoidancePolicy:
         if self.is_avoiding:
             is_outdated = not is_severe and elapsed_s > RETRY_WINDOW_COUNT * window_s
         else:
-            is_outdated = is_severe and elapsed_s > SEVERE_RETRY_WINDOW_COUNT * window_s
-            is_outdated |= sequence_count < MIN_LOAD_RATIO * self._sequence_count
+            is_retry_due = is_severe and elapsed_s > SEVERE_RETRY_WINDOW_COUNT * window_s
+            is_outdated = is_retry_due or sequence_count < MIN_LOAD_RATIO * self._sequence_count
         if is_outdated or latency_s > SWITCH_RATIO * self._other_latency_s:
             self._sequence_count = sequence_count
             self._switch_choice(latency_s, is_avoiding=not self.is_avoiding)

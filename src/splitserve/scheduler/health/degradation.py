@@ -126,7 +126,10 @@ class DegradationMonitor:
         self._latencies.record_result(step_id, route, position_sum=None)
 
     def record_layer_move(self) -> None:
-        """A ring's latency during a move says nothing about either choice."""
+        """Restart the trial that compares avoiding the slow components with using them.
+
+        A ring's latency during a move says nothing about either choice.
+        """
         self._policy.restart_trial()
 
     def remove_worker(self, worker_id: int) -> None:

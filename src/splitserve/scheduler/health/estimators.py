@@ -62,7 +62,8 @@ class HealthState:
                 is_flapping = now - self._hold_down_ends_at < FLAP_WINDOW_S
                 self.is_transient, self._suspected_at = not is_flapping, now
             is_brief = now - self._suspected_at < MIN_HOLD_DOWN_S
-            self.is_transient &= is_brief and evidence == Health.SUSPECT
+            if not is_brief or evidence != Health.SUSPECT:
+                self.is_transient = False
             self.health, self.reason = evidence, reason
             self.backoff.record_symptom(now, is_onset=not self._has_symptom)
             self._hold_down_ends_at = now + self.backoff.duration_s

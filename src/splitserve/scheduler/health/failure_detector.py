@@ -222,7 +222,8 @@ class FailureDetector:
 
         has_slow_step = is_slow(report.running_us, report.running_row_count)
         for step in report.finished_steps:
-            has_slow_step |= is_slow(step.duration_us, step.row_count)
+            if is_slow(step.duration_us, step.row_count):
+                has_slow_step = True
             worker.failure_backoff_s = 0.0
             worker.step_time.add_sample(step.duration_us / 1e6, step.row_count)
         hung_after_s = HUNG_DEVICE_FACTOR * worker.step_time.predict_duration(

@@ -266,7 +266,10 @@ class LatencyTable:
         return own.shards == reference.shards
 
     def _get_size_ratio(self, shards: range, reference: range) -> float:
-        """A ring's shards are equal, except that the last one also has the output head."""
+        """Return the size of `shards` relative to `reference`.
+
+        A ring's shards are equal, except that the last one also has the output head.
+        """
         sizes, count = self._placement.shard_sizes, float(len(shards))
         if shards != reference and shards.stop == len(sizes):
             count += sizes[-1].weight_bytes / max(min(size.weight_bytes for size in sizes), 1)

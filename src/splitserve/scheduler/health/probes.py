@@ -44,7 +44,10 @@ class ProbeTable:
         return any(probe.route == route for probe in self._probes.values())
 
     def request_probe(self, route: Route, *, shares_block: bool = False) -> None:
-        """With `shares_block`, the probe takes no capacity while any sequence runs."""
+        """Request a probe step along `route`.
+
+        With `shares_block`, the probe takes no capacity while any sequence runs.
+        """
         self._requested_routes[route] = shares_block and self._requested_routes.get(route, True)
 
     def request_periodic_probes(self, routes: list[Route]) -> None:

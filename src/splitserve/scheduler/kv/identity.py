@@ -77,5 +77,8 @@ class GenerationCounter:
             self._excluded.add(generation)
 
     def is_recoverable(self, generation: int) -> bool:
-        """A generation of this epoch or a later one comes from a history that the log has lost."""
+        """Return whether a block of `generation` may be recovered.
+
+        A generation of this epoch or a later one comes from a history that the log has lost.
+        """
         return self.min_valid <= generation < self._first_of_epoch

@@ -24,6 +24,8 @@ SHADOW_EPOCH = 2**23 - 1  # A shadow has no epoch yet, so it recovers the genera
 
 
 class BlockRecovery:
+    """Owns the workers' mirrors, the tree built from them and the sequences that may resume."""
+
     def __init__(self, placement: Placement, model_fingerprint: str) -> None:
         self.inventory = KvInventory(placement.block_count, placement.block_size)
         generations = GenerationCounter(SHADOW_EPOCH, 0, 0)

@@ -57,7 +57,10 @@ class PauseHistory:
         self._peak_at = 0.0
 
     def record_silence(self, worker_id: int, silence_s: float) -> None:
-        """`silence_s` is 0 for a worker that answers, and infinite for one that has failed."""
+        """Record how long the worker has been silent.
+
+        `silence_s` is 0 for a worker that answers, and infinite for one that has failed.
+        """
         previous_s = self._silences_s.get(worker_id, 0.0)
         # After a failure, the answers to its queued polls are no further pauses.
         self._silences_s[worker_id] = max(previous_s, silence_s) if silence_s else 0.0

@@ -59,6 +59,8 @@ _Offers = dict[int, frozenset[int]]  # By worker: the shards that the route may 
 
 
 class ShardMover:
+    """Decides which worker runs each shard of a ring, and which replicas each keeps in memory."""
+
     def __init__(self, placement: Placement, clock: Clock) -> None:
         self.route: WorkerRoute | None = None  # None while a shard is in no working memory.
         self._placement = placement

@@ -59,7 +59,10 @@ class GroupCapacity:
         self._promised_block_count += block_count
 
     def confirm_session(self, session: Session) -> None:
-        """The group's reports include the session's blocks from now on."""
+        """Record that the scheduler has started a session.
+
+        The group's reports include the session's blocks from now on.
+        """
         self._promised_block_count -= self._assignments[session]
         self._assignments[session] = 0
 

@@ -36,7 +36,10 @@ def compare_value(key: bytes, expected_value: bytes) -> Request:
 
 
 def compare_revision(key: bytes, expected_revision: int) -> Request:
-    """The revision of an absent key is 0."""
+    """Return a transaction's condition on the revision of a key.
+
+    The revision of an absent key is 0.
+    """
     return {"key": key, "target": "MOD", "mod_revision": expected_revision}
 
 

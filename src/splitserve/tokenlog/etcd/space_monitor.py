@@ -95,7 +95,10 @@ class EtcdSpaceMonitor:
             await asyncio.sleep(max(MIN_RECOVERY_INTERVAL_S, time.monotonic() - start_time))
 
     async def _reclaim_space(self, client: EtcdClient) -> None:
-        """The quota limits the size of the file, which only defragmentation reduces."""
+        """Free space in the members' databases.
+
+        The quota limits the size of the file, which only defragmentation reduces.
+        """
         if not await _list_alarms(client):  # Another coordinator was first.
             return
         revision = max((item.header.revision for item in await client.get_statuses()), default=0)

@@ -74,7 +74,10 @@ class Migration:
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _announce_readiness(self) -> NoReturn:
-        """The key is renewed, because a node may stop or return to the previous release."""
+        """Write the key that shows this node to be ready for the migration.
+
+        The key is renewed, because a node may stop or return to the previous release.
+        """
         while True:
             required_bytes = FREE_SPACE_FACTOR * self._directory.etcd.get_database_size()
             if shutil.disk_usage(self._directory.path).free >= required_bytes:

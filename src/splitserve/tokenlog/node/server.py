@@ -107,7 +107,9 @@ async def _prepare_journal(
 async def _do_peers_use_etcd(
     session: aiohttp.ClientSession, config: MemberConfig, mode: StartMode
 ) -> bool:
-    """An empty directory does not show which store the other nodes use.
+    """Return whether the other nodes keep the log in etcd.
+
+    An empty directory does not show which store the other nodes use.
 
     Only `StartMode.CREATE` may start the first journal, because a node that returns with etcd's
     data takes any journal peer as proof that the migration has ended.

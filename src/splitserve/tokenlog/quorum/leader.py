@@ -126,7 +126,10 @@ class QuorumWriter:
         self._resign_after_rollback()
 
     def _resign_after_rollback(self) -> None:
-        """No node votes for a successor of entries that a restored backup has removed from all."""
+        """End the term if the nodes have lost entries that it committed.
+
+        No node votes for a successor of entries that a restored backup has removed from all.
+        """
         links, voters = self._links, self._links.get_voters()
         has_quorum = links.has_responsive_quorum() and len(voters) >= links.quorum_size
         has_progress = self.revision != self._checked_revision

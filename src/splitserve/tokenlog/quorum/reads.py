@@ -27,7 +27,10 @@ MAX_RANGES_PER_READ = 128
 
 
 def serve_query(query: Read, database: Database, history: History) -> QueryResponse:
-    """The database must have applied `query.revision`."""
+    """Answer a query from the database.
+
+    The database must have applied `query.revision`.
+    """
     if page := _read_page(query, database, history):
         digest = compute_checksum(page)
         return ReadResult(query.query_id, digest, None if query.digest_only else page)

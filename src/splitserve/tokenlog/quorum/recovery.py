@@ -62,7 +62,10 @@ class Recovery:
     def _can_restart_cluster(
         self, states: Sequence[DurableState], newest: DurableState, may_create: bool
     ) -> bool:
-        """All directories together hold every vote, unless a majority of them is bad."""
+        """Return whether the nodes may resume without enough running voters.
+
+        All directories together hold every vote, unless a majority of them is bad.
+        """
         if missing_names := [name for name in self._peer_names if name not in self._reports]:
             self.detail = (
                 f"it must compare its data with {', '.join(missing_names)}; start the missing "

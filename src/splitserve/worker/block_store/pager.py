@@ -27,7 +27,10 @@ MAX_JOINED_PAGES = 32  # Per iteration of the event loop.
 
 
 class Pager:
-    """Call its methods on the event loop."""
+    """Loads, evicts and verifies the pages of a pool's layers.
+
+    Call its methods on the event loop.
+    """
 
     def __init__(self, cache: KvCache, device: Device, disk: DiskReader) -> None:
         self.cache = cache

@@ -31,7 +31,10 @@ _Arguments = TypeVarTuple("_Arguments")
 
 
 class BlockStore:
-    """Call its methods on the event loop. None of them waits for the disk."""
+    """Owns the block file and the task that updates it.
+
+    Call its methods on the event loop. None of them waits for the disk.
+    """
 
     def __init__(self, directory: BlockDirectory, *, is_enabled: bool = True) -> None:
         self.problem: str | None = None  # Set from a failure until the file is complete again.

@@ -45,7 +45,10 @@ class Constraints:
         self._constraints: OrderedDict[int, _Constraint] = OrderedDict()  # By key, oldest first.
 
     def apply_deltas(self, deltas: _Deltas, graph: str, now: float) -> None:
-        """Call it when a step arrives. Raises `StepRejectedError`."""
+        """Update the grammar states of a step's constrained rows.
+
+        Call it when a step arrives. Raises `StepRejectedError`.
+        """
         for delta in deltas.values():
             if len(delta.token_ids) % 4:
                 raise StepRejectedError("the token_ids of a constraint are truncated")

@@ -20,7 +20,10 @@ class Tombstones:
         self._scheduler_epoch = epoch
 
     def is_dropped(self, header: BlockHeader, frame_epoch: int | None = None) -> bool:
-        """`frame_epoch` is None for a command, which only the current scheduler can send."""
+        """Return whether the block refuses this generation.
+
+        `frame_epoch` is None for a command, which only the current scheduler can send.
+        """
         is_current = frame_epoch is None or frame_epoch >= self._scheduler_epoch
         generations = self._current_generations if is_current else self._all_generations
         return header.generation <= generations.get(header.block, 0)

@@ -82,7 +82,10 @@ class _RangeFetcher:
         self._send_reads(now)
 
     def cancel_reads(self) -> None:
-        """The next tick repeats them."""
+        """Discard the reads in flight.
+
+        The next tick repeats them.
+        """
         while self._reads:
             self._pacer.cancel_request(self._reads.popitem()[1].request)
 

@@ -28,7 +28,10 @@ class TierPool(NamedTuple):
 
 
 class DiskTier:
-    """Call its methods on the event loop. `executor` must run one job at a time, in order."""
+    """Executes the commands that save, load and erase idle conversations.
+
+    Call its methods on the event loop. `executor` must run one job at a time, in order.
+    """
 
     def __init__(self, store: ChainStore, executor: Executor) -> None:
         self._store = store
@@ -133,7 +136,10 @@ class DiskTier:
 
 
 async def _wait_for_disk(pool: TierPool) -> None:
-    """An urgent load of layers goes first, because every stream of the group waits for it."""
+    """Wait until the tier may use the disk.
+
+    An urgent load of layers goes first, because every stream of the group waits for it.
+    """
     while pool.is_disk_busy():
         await asyncio.sleep(TICK_INTERVAL_S)
 

@@ -45,7 +45,10 @@ class ChainStore:
         self._erased_tags: deque[int] = deque(maxlen=MAX_ERASED_TAGS)  # They refuse a late save.
 
     def select_pool(self, handle: str, page_bytes: int) -> None:
-        """The next access reads this pool's index, and deletes the files of any other pool."""
+        """Switch to the files of one KV pool.
+
+        The next access reads this pool's index, and deletes the files of any other pool.
+        """
         name = xxh3_128_hexdigest(f"{FORMAT_VERSION} {page_bytes} {handle}".encode())
         self._path, self._record_bytes = self._root / name, _CHECKSUM_SIZE + page_bytes
         self._is_open = False
@@ -135,7 +138,10 @@ class ChainStore:
         self._page_count += layer_mask.bit_count()
 
     def _has_room(self, page_count: int) -> bool:
-        """The tier leaves as much of the disk free as it uses."""
+        """Return whether the tier may grow.
+
+        The tier leaves as much of the disk free as it uses.
+        """
         free_bytes = shutil.disk_usage(self._path).free - page_count * self._record_bytes
         used_bytes = (self._page_count + page_count) * self._record_bytes
         return used_bytes <= min(self.size_limit, free_bytes) and free_bytes >= MIN_FREE_BYTES

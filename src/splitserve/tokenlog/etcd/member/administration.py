@@ -37,7 +37,10 @@ class MemberAdministrator:
         return None
 
     async def list_voter_names(self) -> list[str]:
-        """A member that has never started has an empty name."""
+        """Return the names of the voting members.
+
+        A member that has never started has an empty name.
+        """
         response = await self._cluster.send_request("cluster/member/list", {}, MembersResponse)
         return sorted(member.name for member in response.members if not member.is_learner)
 

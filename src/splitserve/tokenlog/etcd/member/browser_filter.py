@@ -19,7 +19,10 @@ _FORBIDDEN = b"HTTP/1.1 403 Forbidden\r\nConnection: close\r\nContent-Length: 0\
 
 
 def is_browser_request(headers: Iterable[tuple[str, str]]) -> bool:
-    """A page cannot remove these headers. After DNS rebinding, `Host` names the page's domain."""
+    """Return whether the request has the headers of a browser.
+
+    A page cannot remove these headers. After DNS rebinding, `Host` names the page's domain.
+    """
     values = {name.lower(): value for name, value in headers}
     try:
         host = urlsplit("//" + values.get("host", "localhost")).hostname or ""

@@ -36,7 +36,10 @@ class MemberDirectory:
         return not (self._previous_path.exists() or any(self.data_path.glob("member/wal/*.wal")))
 
     def has_data(self) -> bool:
-        """A database without its WAL cannot start a member, but still holds the records."""
+        """Return whether the directory holds any of a member's data.
+
+        A database without its WAL cannot start a member, but still holds the records.
+        """
         return not self.is_empty() or self.get_database_size() > 0
 
     def list_paths(self) -> list[Path]:
@@ -115,7 +118,10 @@ def _read_last_positions(wal_directory: Path) -> Iterator[LogPosition]:
 
 
 def _split_frames(segment: bytes) -> list[bytes]:
-    """A frame header has the length in bits 0 to 55, and the padding length in bits 56 to 58."""
+    """Split a WAL file into its frames.
+
+    A frame header has the length in bits 0 to 55, and the padding length in bits 56 to 58.
+    """
     frames = []
     offset = 0
     while (start := offset + _FRAME_HEADER.size) <= len(segment):

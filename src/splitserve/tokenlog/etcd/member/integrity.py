@@ -143,7 +143,10 @@ class IntegrityChecker:
         return Comparison(hashes, min(durations, default=0.0))
 
     async def _read_revision(self, name: str) -> int | None:
-        """The read is linearizable, so the member first applies every committed write."""
+        """Return a member's current revision.
+
+        The read is linearizable, so the member first applies every committed write.
+        """
         try:
             response = await self._clients[name].send_request(
                 "kv/range", select_key(b"/"), Response, hedge_delay_s=REQUEST_TIMEOUT_S

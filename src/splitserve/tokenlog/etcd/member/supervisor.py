@@ -49,7 +49,10 @@ class StartMode(enum.Enum):
 async def supervise_member(
     config: MemberConfig, directory: MemberDirectory, requested_mode: StartMode | None
 ) -> None:
-    """`CREATE` applies only if no member has data. Other requested modes bypass all checks."""
+    """Run an etcd member, and keep it from voting with outdated data.
+
+    `CREATE` applies only if no member has data. Other requested modes bypass all checks.
+    """
     client_urls = [address.client_url for address in config.members.values()]
     async with contextlib.AsyncExitStack() as stack:
         enter_context, credentials = stack.enter_async_context, config.credentials
