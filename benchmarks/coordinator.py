@@ -169,6 +169,7 @@ def serve_coordinator(port: int, etcd: str, credentials: Path, workers: list[str
         topology=create_placement(len(workers) // (2 * len(LAYER_RANGES))).topology,
         settings=Settings(),
         group_command=[sys.executable, "-m", "splitserve.cli.group_process", str(credentials)],
+        scheduler_addresses={},
     )
     run_node(CoordinatorServer(config, load_model(MODEL), "").run())
 

@@ -10,13 +10,15 @@ import pytest
 from splitserve.cluster.ports import PortReservations
 from tests.system.harness import SPLITSERVE, run_command, start_process, wait_until
 
-ROLES = ("worker", "log", "coordinator", "gateway")
+ROLES = ("scheduler", "worker", "log", "coordinator", "gateway")
 DOCUMENT = """
 model = "synthetic:tiny"
 worker.credentials = "credentials/worker"
 log.credentials = "credentials/log"
 coordinator.credentials = "credentials/coordinator"
 gateway.credentials = "credentials/gateway"
+scheduler.credentials = "credentials/scheduler"
+scheduler.nodes.s = "127.0.0.1:{scheduler}"
 worker.nodes.w = {{ address = "127.0.0.1:{worker}", dir = "w", memory = "64 MiB", threads = 1 }}
 log.nodes.l = {{ address = "127.0.0.1:{log}", dir = "l", peer-port = {peer} }}
 coordinator.replicas = 0
@@ -41,6 +43,7 @@ def test_roles_serve_and_exit_on_interrupt(ports, tmp_path):
         for role in ROLES:
             command = [*SPLITSERVE, role, *(["--create"] if role == "log" else [])]
             processes.append(stack.enter_context(start_process(command, tmp_path / f"{role}.log")))
+        wait_until(lambda: "s: group 0" in run_command("status").stdout, "the node runs the group")
         wait_until(
             lambda: run_command("status").stdout.split()[:2] == ["State", "healthy"], "healthy"
         )

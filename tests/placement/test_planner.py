@@ -1,6 +1,6 @@
 import pytest
 
-from splitserve.coordinator.config import parse_worker_addresses
+from splitserve.coordinator.config import parse_node_addresses
 from splitserve.errors import UserError
 from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.model.loader import load_model
@@ -43,7 +43,7 @@ def test_too_little_memory_names_the_worker_and_the_shortfall():
 
 
 def test_worker_addresses_take_optional_names():
-    assert parse_worker_addresses(["a = localhost:1", "[::1]:2"]) == {
+    assert parse_node_addresses("--rpc", ["a = localhost:1", "[::1]:2"]) == {
         "a": "localhost:1",
         "[::1]:2": "[::1]:2",
     }
@@ -52,4 +52,4 @@ def test_worker_addresses_take_optional_names():
 @pytest.mark.parametrize("items", [["a=h:1", "a=h:2"], ["a=h:1", "b=h:1"]])
 def test_repeated_workers_are_refused(items):
     with pytest.raises(UserError, match="repeats"):
-        parse_worker_addresses(items)
+        parse_node_addresses("--rpc", items)

@@ -2,6 +2,7 @@
 
 from unittest.mock import Mock
 
+from splitserve.coordinator.schedulers.process import LocalHost
 from splitserve.coordinator.schedulers.process_pool import ShadowPool
 from splitserve.coordinator.standby import Standby
 from splitserve.protocol.scheduler import FollowGroup
@@ -12,10 +13,11 @@ from tests.simulation.engine import Process
 class SimulatedShadow(Process):
     """Has the interface of a `GroupProcess`, and its parent's name and network links."""
 
-    has_exited = False
+    exit_cause = ""
 
-    def __init__(self, parent):
+    def __init__(self, parent, host):
         super().__init__(parent.engine, parent.name)
+        self.host = host
         self.core = None
         self._world = parent.world
         self._pending_workers = set()
@@ -32,7 +34,7 @@ class SimulatedShadow(Process):
             self.core.apply_commands(message)
 
     def close(self):
-        self.is_alive = False
+        self.is_alive, self.exit_cause = False, "was closed"
 
     def crash(self):
         self._handle_event(None)
@@ -58,7 +60,7 @@ class SimulatedShadow(Process):
 
 class SimulatedShadowPool(ShadowPool):
     def __init__(self, parent):
-        super().__init__(command=[], get_time=lambda: parent.engine.now)
+        super().__init__(LocalHost(parent.name, command=[]), get_time=lambda: parent.engine.now)
         self._parent = parent
 
     def list_processes(self):
@@ -69,8 +71,8 @@ class SimulatedShadowPool(ShadowPool):
         shadow.close()
         return shadow.core and shadow.core.take_recovery(start)
 
-    def _start_process(self):
-        return SimulatedShadow(self._parent)
+    def _start_process(self, host):
+        return SimulatedShadow(self._parent, host)
 
 
 def create_standby(coordinator):

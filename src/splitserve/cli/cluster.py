@@ -56,6 +56,7 @@ def run_cluster(
     backup_layout: Annotated[BackupLayout | None, BACKUP_LAYOUT_OPTION] = None,
     groups: Annotated[int | None, Option(min=1, help="Replica groups. Default: 1.")] = None,
     spares: Annotated[int | None, Option(min=0, help="Spare workers. Default: 0.")] = None,
+    schedulers: Annotated[int | None, Option(min=0, help="Scheduler nodes. Default: 0.")] = None,
     port: Annotated[
         int | None,
         Option(min=0, max=65534, help="The first gateway port; 0 picks them. Default: 8080."),
@@ -107,6 +108,7 @@ def run_cluster(
         backup_layout=backup_layout,
         groups=groups,
         spares=spares,
+        schedulers=schedulers,
         port=port,
         worker_memory=None if worker_memory is None else parse_size(worker_memory),
         threads=threads,

@@ -142,6 +142,10 @@ def _join_nodes(
     return ",".join(map(format_node, role.nodes))
 
 
+def _format_named_address(node: NodeEntry[Section]) -> str:
+    return f"{node.name}={node.address}"
+
+
 def _format_log_member(node: NodeEntry[LogSection]) -> str:
     return f"{node.name}={node.address}:{node.settings.peer_port}"
 
@@ -154,7 +158,8 @@ def _format_gateway_url(node: NodeEntry[GatewaySection]) -> str:
 def _list_peers(cluster: ClusterFile) -> FlagDefaults:
     """Typer calls a callable default only if no flag or variable gives the value."""
     return {
-        "rpc": lambda: _join_nodes(cluster.worker, lambda node: f"{node.name}={node.address}"),
+        "rpc": lambda: _join_nodes(cluster.worker, _format_named_address),
+        "scheduler": ",".join(map(_format_named_address, cluster.scheduler.nodes)),
         "etcd": lambda: _join_nodes(cluster.log, lambda node: node.address),
         "members": lambda: _join_nodes(cluster.log, _format_log_member),
         "coordinator": lambda: _join_nodes(cluster.coordinator, lambda node: node.address),

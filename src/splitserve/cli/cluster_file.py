@@ -18,6 +18,7 @@ from splitserve.cli.cluster_schema import (
     LogSection,
     NodeEntry,
     RoleEntry,
+    SchedulerSection,
     Section,
     Size,
     WorkerSection,
@@ -65,6 +66,7 @@ class ClusterFileReader:
                 self._read_role("log", document, LogSection()),
                 self._read_role("coordinator", document, CoordinatorSection(model=model)),
                 self._read_role("gateway", document, GatewaySection(model=model)),
+                self._read_role("scheduler", document, SchedulerSection()),
             )
             _check_addresses([node for role in cluster.roles.values() for node in role.nodes])
         return cluster

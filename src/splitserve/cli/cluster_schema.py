@@ -57,6 +57,7 @@ class CoordinatorSection(Section, frozen=True):
     model: str | None = None
     rpc: str | None = None
     etcd: str | None = None
+    scheduler: str | None = None
     shards: Count | None = None
     replicas: Annotated[int, Meta(ge=0)] | None = None
     groups: Count | None = None
@@ -95,6 +96,10 @@ class GatewaySection(Section, frozen=True):
     chat_template_file: Path | None = None
 
 
+class SchedulerSection(Section, frozen=True):
+    port: Port = 7500
+
+
 SectionT_co = TypeVar("SectionT_co", bound=Section, covariant=True)
 
 
@@ -120,6 +125,7 @@ class ClusterFile(msgspec.Struct, frozen=True):
     log: RoleEntry[LogSection]
     coordinator: RoleEntry[CoordinatorSection]
     gateway: RoleEntry[GatewaySection]
+    scheduler: RoleEntry[SchedulerSection]
 
     @property
     def roles(self) -> dict[str, RoleEntry[Section]]:

@@ -2,7 +2,6 @@
 
 import math
 import socket
-import sys
 from typing import Annotated
 
 import typer
@@ -19,6 +18,7 @@ from splitserve.cli.options import (
     parse_list,
     run_node,
 )
+from splitserve.cli.scheduler import build_group_command
 from splitserve.errors import UserError
 from splitserve.placement.replication import Replication
 from splitserve.placement.topology import (
@@ -99,6 +99,13 @@ def run_coordinator(
     etcd: Annotated[
         str, typer.Option(metavar="HOST:PORT,...", help="The log nodes, or your own etcd.")
     ] = "127.0.0.1:2379",
+    scheduler: Annotated[
+        str,
+        typer.Option(
+            metavar="[NAME=]HOST:PORT,...",
+            help="Nodes that run the groups' schedulers. Default: this machine.",
+        ),
+    ] = "",
     name: Annotated[str | None, typer.Option(help="Default: HOSTNAME:PORT.")] = None,
     host: HostOption = "127.0.0.1",
     port: PortOption = 7400,
@@ -139,12 +146,12 @@ def run_coordinator(
     cache_type_v: Annotated[CacheType, CACHE_TYPE_V_OPTION] = CacheType.F16,
 ) -> None:
     """Run a coordinator. One is active, and the others stand by."""
-    from splitserve.coordinator.config import CoordinatorConfig, parse_worker_addresses
+    from splitserve.coordinator.config import CoordinatorConfig, parse_node_addresses
     from splitserve.coordinator.server import CoordinatorServer
     from splitserve.model.loader import load_model
     from splitserve.model.tokenizer import load_tokenizer
 
-    addresses = parse_worker_addresses(parse_list(rpc))
+    addresses = parse_node_addresses("--rpc", parse_list(rpc))
     loaded_model = load_model(model, CacheTypes(cache_type_k, cache_type_v))
     tokenizer = load_tokenizer(model)
     loaded_model.vocabulary, fingerprint = tokenizer.encoded_vocabulary, tokenizer.fingerprint
@@ -164,14 +171,12 @@ def run_coordinator(
             workers, math.ceil(sessions / groups) if sessions else max_running, backup_layout
         )
         topology = apply_group_size(topology, ring, shards, model_config.layer_count)
-    group_command = [sys.executable, "-P", "-m", "splitserve.cli.group_process"]
-    if credentials:
-        group_command.append(str(credentials))
+    loaded_credentials = load_credentials(credentials)
     config = CoordinatorConfig(
         name=name or f"{socket.gethostname()}:{port}",
         host=host,
         port=port,
-        credentials=load_credentials(credentials),
+        credentials=loaded_credentials,
         worker_addresses=addresses,
         etcd_endpoints=parse_list(etcd),
         cluster_name=cluster_name,
@@ -189,7 +194,8 @@ def run_coordinator(
             kv_headroom_tokens=kv_headroom,
             min_decode_share=min_decode_share,
         ),
-        group_command=group_command,
+        group_command=build_group_command(loaded_credentials),
+        scheduler_addresses=parse_node_addresses("--scheduler", parse_list(scheduler)),
     )
     config.validate_against(loaded_model.config)
     server = CoordinatorServer(config, loaded_model, fingerprint)

@@ -19,6 +19,7 @@ _COMMANDS = {
     "coordinator": "run_coordinator",
     "gateway": "run_gateway",
     "log": "run_log",
+    "scheduler": "run_scheduler",
     "plan": "show_plan",
     "status": "show_status",
     "chat": "run_chat",

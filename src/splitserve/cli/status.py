@@ -124,6 +124,9 @@ def _build_summary(status: dict[str, Any], activity: dict[str, Any]) -> Table:
     table.add_row("Model", status["model"])
     table.add_row("Coordinator", status["coordinator"] or "none")
     table.add_row("Log leader", status["log_leader"] or "none")
+    for host in sorted({group.get("scheduler") for group in status["groups"]} - {None}):
+        indices = [group["index"] for group in status["groups"] if group["scheduler"] == host]
+        table.add_row("Scheduler", f"{host}: group {', '.join(map(str, indices))}")
     if clock_skew := status.get("clock_skew"):
         table.add_row("Clock skew", clock_skew)
     table.add_row("Epoch", str(status["epoch"]))

@@ -115,7 +115,7 @@ class Launcher:
         logger.info("starting %d nodes in %s", len(self._indices), self._paths.root)
         # One process fills the kernel cache. Otherwise every worker would compile the same code.
         self._start_process(_WARM_UP_NAME, [sys.executable, "-c", _WARM_UP_CODE])
-        self._start_roles("log", "gateway")
+        self._start_roles("log", "gateway", "scheduler")
         progress = _ProgressLog()
         while _WARM_UP_NAME not in self._check_startup():
             progress.report_reason("compiling the kernels, once per installation")

@@ -40,6 +40,7 @@ class ClusterOptions(msgspec.Struct, frozen=True, kw_only=True):
     backup_layout: str | None = None
     groups: int | None = None
     spares: int | None = None
+    schedulers: int | None = None
     port: int | None = None
     worker_memory: int | None = None
     threads: int | None = None
@@ -76,6 +77,7 @@ class ClusterSettings(ClusterOptions, frozen=True, kw_only=True):
     replicas: int
     groups: int
     spares: int
+    schedulers: int = 0
     port: int
     worker_memory: int
     threads: int
@@ -133,6 +135,7 @@ def resolve_settings(options: ClusterOptions) -> ClusterSettings:
         backup_layout=options.backup_layout,
         groups=groups,
         spares=spares,
+        schedulers=options.schedulers or 0,
         port=port,
         worker_memory=options.worker_memory or profile.worker_memory,
         threads=options.threads or profile.thread_count,

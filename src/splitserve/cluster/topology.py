@@ -9,7 +9,7 @@ from splitserve.cluster.paths import ClusterPaths
 from splitserve.cluster.ports import HOST, PortReservations
 from splitserve.cluster.settings import ClusterSettings
 
-Role = Literal["worker", "coordinator", "gateway", "log"]
+Role = Literal["worker", "coordinator", "gateway", "log", "scheduler"]
 
 FORMAT_VERSION = 1
 _COORDINATOR_COUNT = 2
@@ -68,7 +68,8 @@ def create_topology(settings: ClusterSettings, reservations: PortReservations) -
     workers = [create_node("worker", index) for index in range(settings.worker_count)]
     coordinators = [create_node("coordinator", index) for index in range(_COORDINATOR_COUNT)]
     log_nodes = [create_node("log", index, port_count=2) for index in range(_LOG_COUNT)]
-    return LocalTopology(settings, workers + coordinators + gateways + log_nodes)
+    schedulers = [create_node("scheduler", index) for index in range(settings.schedulers)]
+    return LocalTopology(settings, workers + coordinators + gateways + log_nodes + schedulers)
 
 
 def build_command(topology: LocalTopology, paths: ClusterPaths, node: Node) -> list[str]:
@@ -113,7 +114,8 @@ def _build_role_flags(
             return {
                 "name": node.name,
                 "model": settings.model,
-                "rpc": ",".join(f"{peer.name}={peer.address}" for peer in get_nodes("worker")),
+                "rpc": _join_named_addresses(get_nodes("worker")),
+                "scheduler": _join_named_addresses(get_nodes("scheduler")) or None,
                 "etcd": ",".join(peer.address for peer in get_nodes("log")),
                 "shards": settings.shards,
                 "replicas": settings.replicas,
@@ -150,3 +152,9 @@ def _build_role_flags(
                     for peer in get_nodes("log")
                 ),
             }
+        case "scheduler":
+            return {}
+
+
+def _join_named_addresses(nodes: list[Node]) -> str:
+    return ",".join(f"{node.name}={node.address}" for node in nodes)

@@ -25,13 +25,14 @@ class CoordinatorConfig:
     topology: Topology
     settings: Settings
     group_command: list[str]  # Starts a process that runs a `GroupServer` on its standard input.
+    scheduler_addresses: dict[str, str]  # By name.
 
     def validate_against(self, model: ModelConfig) -> None:
         worker_count = len(self.worker_addresses)
         validate_topology(
             self.topology, self.settings.replication, model, worker_count, "--rpc lists"
         )
-        for address in self.worker_addresses.values():
+        for address in (*self.worker_addresses.values(), *self.scheduler_addresses.values()):
             require_credentials(parse_address(address)[0], self.credentials)
 
 
@@ -81,14 +82,14 @@ def _validate_ring(
         )
 
 
-def parse_worker_addresses(items: list[str]) -> dict[str, str]:
-    """Parse `[NAME=]HOST:PORT` items. A worker without a name is named by its address."""
+def parse_node_addresses(flag: str, items: list[str]) -> dict[str, str]:
+    """Parse `[NAME=]HOST:PORT` items. A node without a name is named by its address."""
     addresses: dict[str, str] = {}
     for item in items:
         name, _, text = item.rpartition("=")
         address = format_address(*parse_address(text.strip()))
         name = name.strip() or address
         if name in addresses or address in addresses.values():
-            raise UserError(f"--rpc repeats the name or the address of {item!r}")
+            raise UserError(f"{flag} repeats the name or the address of {item!r}")
         addresses[name] = address
     return addresses

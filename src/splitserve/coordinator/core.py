@@ -133,8 +133,8 @@ class CoordinatorCore:
                 self.sessions.handle_loaded_tags(tags, tagged_sessions)
             case events.SessionsExpired(tags):
                 self.sessions.handle_expired_tags(tags)
-            case events.GroupExited(index):
-                self._restart_scheduler(index, "has exited")
+            case events.GroupExited(index, cause):
+                self._restart_scheduler(index, cause)
             case _:
                 self._notify_membership(event)
 

@@ -25,6 +25,7 @@ class GroupMessage:
 @dataclass(slots=True)
 class GroupExited:
     index: int
+    cause: str = "has exited"
 
 
 @dataclass(slots=True)

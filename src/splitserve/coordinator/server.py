@@ -13,6 +13,8 @@ from splitserve.coordinator.election.worker_probe import WorkerProbe
 from splitserve.coordinator.gateway_server import GatewayServer
 from splitserve.coordinator.interface import Event
 from splitserve.coordinator.schedulers.client import GroupFailedError
+from splitserve.coordinator.schedulers.node_client import SchedulerNode
+from splitserve.coordinator.schedulers.process import LocalHost
 from splitserve.coordinator.schedulers.process_pool import ShadowPool
 from splitserve.coordinator.standby import Standby
 from splitserve.coordinator.term import HandoverError, LeaderTerm
@@ -57,7 +59,11 @@ class CoordinatorServer:
             self._handle_stale_term,
             self._handle_listing,
         )
-        self._pool = ShadowPool(config.group_command)
+        self._nodes = [
+            SchedulerNode(name, address, config.credentials, self._probe)
+            for name, address in config.scheduler_addresses.items()
+        ]
+        self._pool = ShadowPool(LocalHost(config.name, config.group_command), self._nodes)
         self._standby: Standby | None = None
         self._term: LeaderTerm | None = None
         self._min_epoch = 1  # Of its next term. It exceeds the log's only after a rollback.
@@ -94,6 +100,10 @@ class CoordinatorServer:
             tasks.create_task(self._send_announcements())
             tasks.create_task(self._probe.run())
             tasks.create_task(self._leader_transfer.run())
+            for node in self._nodes:
+                tasks.create_task(node.monitor_health(self._pool.list_missing_workers))
+            for node in self._nodes:
+                await node.is_probed.wait()
             await self._pool.start_processes(config.topology.group_count)
             await run_with_store(
                 config.etcd_endpoints, config.cluster_name, config.credentials, self._serve_terms
@@ -168,6 +178,8 @@ class CoordinatorServer:
         if self._term is None or self._term.core is None:
             return None
         status = self._term.core.get_status()
+        for group in status.groups:
+            group.scheduler = self._pool.get_scheduler_host(group.index)
         status.counters["weight_bytes_sent"] = self._store.sent_bytes
         status.counters |= self._term.get_log_counters()
         status.gauges |= self._term.get_log_gauges()
@@ -203,6 +215,7 @@ class CoordinatorServer:
     async def _send_announcements(self) -> None:
         while True:
             await asyncio.sleep(self._timeouts.heartbeat_interval_s)
+            self._gateways.set_nodes("scheduler", [node.get_status() for node in self._nodes])
             self._gateways.send_announcement()
 
     async def _check_log(self, log_store: LogStore) -> None:

@@ -11,7 +11,7 @@ from splitserve.coordinator.bootstrap import prepare_cluster_record
 from splitserve.coordinator.config import CoordinatorConfig
 from splitserve.coordinator.core import CoordinatorCore
 from splitserve.coordinator.gateway_server import GatewayServer
-from splitserve.coordinator.schedulers.process_pool import GroupProcess
+from splitserve.coordinator.schedulers.process import GroupProcess
 from splitserve.coordinator.standby import Standby
 from splitserve.coordinator.takeover_timer import TakeoverTimer
 from splitserve.membership.provisioning.model_store import ModelStore
@@ -215,7 +215,7 @@ class LeaderTerm:
     def _start_group(self, start: StartGroup) -> None:
         def dispatch_message(message: GroupEvent | ShadowStatus | None) -> None:
             if message is None:
-                self.dispatch_event(events.GroupExited(start.index))
+                self.dispatch_event(events.GroupExited(start.index, process.exit_cause))
             elif not isinstance(message, ShadowStatus):
                 self.dispatch_event(events.GroupMessage(start.index, message))
 

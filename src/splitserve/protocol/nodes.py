@@ -14,7 +14,7 @@ GATEWAY_REPORT_INTERVAL_S = 0.25
 GATEWAY_SILENCE_S = 6 * GATEWAY_REPORT_INTERVAL_S
 MAX_EVENT_COUNT = 200
 
-Role = Literal["worker", "coordinator", "log", "gateway"]
+Role = Literal["worker", "coordinator", "log", "gateway", "scheduler"]
 Severity = Literal["info", "warning", "critical"]
 
 
@@ -34,7 +34,7 @@ class Event(msgspec.Struct, frozen=True):
     message: str
 
 
-# Between a coordinator and a worker
+# Between a coordinator and a worker or a scheduler node
 
 
 class DescribeNode(Message):
@@ -64,7 +64,7 @@ class RemoveGateway(Message):
 
 
 class NodeReport(Message):
-    """The gateways, log nodes and workers that it knows. Sent on connection and on each change."""
+    """The nodes of other roles that it knows. Sent on connection and on each change."""
 
     nodes: list[NodeStatus]
     version: str = VERSION

@@ -20,6 +20,10 @@ from splitserve.settings import Settings
 # Coordinator to group
 
 
+class StartProcess(Message):
+    """Ask a scheduler node for a process. The rest of the connection is relayed to it."""
+
+
 class FollowGroup(Message):
     """Make a process a group's shadow, or update its members. It then takes two commands only.
 
@@ -108,6 +112,7 @@ class ProcessReady(Message):
 class ShadowStatus(Message):
     has_listing: bool  # It knows all blocks of some worker.
     requested_tags: list[int]  # Their blocks need `IndexBlocks`.
+    unreachable_worker_ids: list[int] = []
 
 
 class BlocksRecovered(Message):

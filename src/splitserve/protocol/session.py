@@ -226,6 +226,7 @@ class GroupSummary(msgspec.Struct):
     index: int
     state: GroupState
     session_count: int  # Those that are generating.
+    scheduler: str | None = None  # The name of the node that runs it.
 
 
 class ShardStatus(msgspec.Struct):

@@ -51,6 +51,11 @@ class Credentials:
         certificates = self._read_certificates(self.ca_file)
         if certificate := certificates.get(role) or certificates.get(SHARED_ROLE):
             return certificate
+        if self.role in CLIENT_ROLES.get(role, ()):
+            raise UserError(
+                f"--credentials {self.directory} were created without the role {role!r}; "
+                "run `splitserve credentials create` again, and restart all nodes with the result"
+            )
         raise UserError(
             f"--credentials {self.directory} belong to the role {self.role!r}, which may not "
             f"connect to the role {role!r}; pass the directory of this node's role"

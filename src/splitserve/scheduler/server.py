@@ -32,6 +32,7 @@ from splitserve.scheduler.kv.identity import GENERATION_OFFSET_BITS
 from splitserve.scheduler.shadow import SHADOW_INTERVAL_S, ShadowCore
 
 IDLE_LISTING_INTERVAL_S = 1.0
+LISTING_TIMEOUT_S = 2 * IDLE_LISTING_INTERVAL_S  # Between two replies of a reachable worker.
 PAGE_INTERVAL_S = 0.025  # A first listing takes about an eighth of a 40 Mbit/s link.
 
 
@@ -133,7 +134,8 @@ class ShadowRunner:
         self.core = core
         self._server = server
         self._reporter = server.tasks.create_task(self._send_statuses(coordinator))
-        self._listers: dict[int, asyncio.Task[NoReturn]] = {}  # By worker id.
+        self._listers: dict[int, asyncio.Task[NoReturn]] = {}  # These two are by worker id.
+        self._listed_at: dict[int, float] = {}
 
     def follow_group(self, group: FollowGroup) -> None:
         self.core.update_group(group)
@@ -141,6 +143,7 @@ class ShadowRunner:
         for worker_id in self._listers.keys() - group.addresses.keys():
             self._listers.pop(worker_id).cancel()
         for worker_id in group.addresses.keys() - self._listers.keys():
+            self._listed_at[worker_id] = time.monotonic()
             self._listers[worker_id] = self._server.tasks.create_task(self._list_blocks(worker_id))
 
     def cancel_tasks(self) -> None:
@@ -151,7 +154,11 @@ class ShadowRunner:
     async def _send_statuses(self, coordinator: Connection) -> NoReturn:
         while True:
             await asyncio.sleep(SHADOW_INTERVAL_S)
-            coordinator.send_message(self.core.build_status(time.monotonic()))
+            status = self.core.build_status(now := time.monotonic())
+            status.unreachable_worker_ids = [
+                i for i in self._listers if now > self._listed_at[i] + LISTING_TIMEOUT_S
+            ]
+            coordinator.send_message(status)
 
     async def _list_blocks(self, worker_id: int) -> NoReturn:
         core = self.core
@@ -163,6 +170,7 @@ class ShadowRunner:
                 query = core.recovery.build_query(worker_id)
                 listing = await self._server.endpoint.send_request(address, query)
                 if isinstance(listing, BlockList):
+                    self._listed_at[worker_id] = time.monotonic()
                     core.apply_listing(worker_id, query, listing)
                     interval_s = _choose_listing_interval(listing)
             await asyncio.sleep(interval_s)

@@ -17,6 +17,7 @@ _ROLE_CONDITIONS = {
     "coordinator": "every coordinator is running and reachable",
     "gateway": "every gateway is running and reachable",
     "log": "every log node is running and reachable",
+    "scheduler": "every scheduler node is running and reachable",
 }
 
 
