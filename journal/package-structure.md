@@ -49,6 +49,20 @@ The moves came first and alone. Commit 28baeca touched 221 files, with 747 inser
 no behaviour. Git therefore follows each file across the move, and the later changes to state and names could be made
 and read one package at a time. Moving each file along with its rewrite would have hidden the rewrites in the moves.
 
+## Later corrections
+
+Rings, the disk tier and the journal added state faster than owners, so the structure was reviewed again.
+
+- `protocol/worker.py` had 575 lines on seven subjects. It is a package with one module each. It has no re-exports,
+  which would have listed every message twice.
+- The choice of a slot's worker only reads, so it left `Membership` for `membership/candidates.py`.
+- `Slot.shard` was also a worker's index in a ring. It is `Slot.stage`, and a slot's `Assignment` names its shards.
+- A scan of the syntax trees listed every write to an attribute of anything but `self`. Those that changed another
+  component became its methods. Three kinds remain on purpose: a table writes its own plain records, such as `Block`
+  and `Cursor`; a message is completed before it is sent; and the pager and the KV cache share the page arrays.
+- A scan for duplicated code found 94 pairs in `src/`. The seven identical ones are imports, signatures and
+  command-line options. The only repeated logic was a fault loop in two simulation tests, which is now shared.
+
 ## Evidence
 
 8f45e9d and 81eb542 ran alternately on a dedicated 32-vCPU AMD EPYC virtual machine, with 200 sessions, worker faults and

@@ -23,6 +23,7 @@ state only through that part's methods.
 | `ReplicaTable`, `KvInventory`, `KvRepair` | `ReplicaState`, valid lengths, lag | Replica |
 | `KvManager` | Blocks, their recovery, unsent copies | Block |
 | `CursorTable` | The router, each sequence's routes, the pipelines | Sequence, route |
+| `RouteController` | How routes follow from the replicas: `LaneController` for pairs, `RingController` for rings | Replica |
 | `StepTable` | Steps, with their `StepState` | Step |
 | `AssignmentTable` | Unsent output | Assignment |
 | `Verifier` | Outputs that await agreement | Sequence |
@@ -40,6 +41,7 @@ These were decided by reasoning, and only the chosen option was built.
 | A route's steps by state | Filter its list, which is about as long as the pipeline depth | A list per state: that is the duplication that was removed |
 | Tokens of a result | Appended to the `AssignmentTable` | Returned as a list, as in vLLM: they are batched over several steps anyway, and a mirrored sequence must end before its next output in the same step is read |
 | Replication policies | A frozen value, and an `OutputPolicy` object for the only difference on the step path | Five subclasses: each would override one or two constants |
+| Pairs and rings | One `RouteController` interface, whose methods return a new router if there is one | An optional ring beside the code for pairs, which was built first: the core and the status tested for it at every use, and detected a new router by object identity |
 | Probe steps | Their own table | The step table: they would count toward the pipeline depth and the latency estimate |
 | Weights and draining | Fields of a replica | Members of `ReplicaState`: they are independent of its KV, so three states would become twelve |
 

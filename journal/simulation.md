@@ -57,7 +57,7 @@ The checks decode the committed transactions themselves. The log takes about 14%
 Most seeds still have one to three shards and evict after 1 s, because they reach more states per CPU second. A third
 of them has the adaptive depth, and twelve further seeds have six shards and every default.
 
-`test_stall.py` holds 200 ms for eleven worker faults at full load. A test that needs a rare state no longer pins
+`test_stall.py` holds 200 ms for eleven worker faults at full load. A test that needs a rare state does not rely on pinned
 seeds: it searches for one that fails without the safeguard, and then requires that seed to pass with it.
 
 ## Checks that were loosened, and restored
@@ -67,4 +67,4 @@ seeds: it searches for one that fails without the safeguard, and then requires t
 | The first gap of a resumed answer counts as a stall | Seed 4 with six shards had a gap of 1.13 s, over 3 s after its fault had ended. A trace shows the session in the admission queue of a pool of 24 blocks for 0.85 s of it | Restored, because the exemption also hid real stalls. 75 single-fault seeds pass, and the longest gap is 0.62 s. If a queue causes such a failure again, exclude only the time in the queue |
 | All blocks are free 0.1 s after the last session | A probe step held a block, and a save to disk pins blocks | The count is exact at 0.1 s apart from those blocks, which must be free within 5 s |
 | A late checkpoint yields a wrong token without the header comparison | An earlier seed got stuck first | Restored. The search skips the recovery check, and seeds 2 and 4 yield wrong tokens |
-| A popular document is computed once per group | Seven sessions moved to their preferred lane and repeated 24 rows, which `FREE_LAG` permits | Exact without rebalancing, and bounded per move with it |
+| A popular document is computed once per group | Seven sessions moved to their preferred lane and repeated 24 rows | Exact again, since [waiters resume after their lane's reports](shared-prefix-waiters.md) |

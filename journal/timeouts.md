@@ -20,6 +20,20 @@ passes its own value, and the inequalities apply to it too.
 `Clock(max_advance_s=...)` is the one discount of a process's own pause for elapsed time. The journal's
 `LeaderMonitor` has a deadline instead of a periodic reading, and keeps its own rule.
 
+## The remaining constants
+
+A second review of every constant that ends in `_S` found seventeen that still depended on another duration, most of them
+only in a comment. No value changed.
+
+| Dependence | Treatment | Examples |
+|---|---|---|
+| On another role's duration, by a ratio | A property of `Timeouts` | The client's chunk timeout is four keepalive intervals; a disk error is reported for five surveys |
+| On another role's duration, only by order | A field with an inequality | A worker's lease outlasts a leader transfer; a log is orphaned long after an election |
+| Within one package | An expression over the other constant | The follower's idle timeout is two checkpoint intervals |
+
+The membership used the default takeover grace period instead of its own `Timeouts`, and no longer does. Workers, gateways
+and clients have no settings for these durations, so their constants name a value of `DEFAULT_TIMEOUTS`.
+
 ## Substitution and migration
 
 With `--eviction-timeout=3`, a spare joined a lost shard after 0.2 s and served after 0.5 s. The outage thus ended before

@@ -1,4 +1,4 @@
-"""An emulated network whose sockets the test holds on behalf of stand-in nodes."""
+"""An emulated network whose sockets the test holds on behalf of stub nodes."""
 
 import contextlib
 import random
@@ -14,7 +14,7 @@ from splitserve.cluster.ports import HOST
 
 SOCKET_TIMEOUT_S = 30
 
-# A stand-in node keeps each socket that it receives open, which makes it that socket's owner.
+# A stub node keeps each socket that it receives open, which makes it that socket's owner.
 _OWNER_CODE = """
 import socket
 channel = socket.socket(fileno=0)

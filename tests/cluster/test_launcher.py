@@ -18,11 +18,11 @@ from splitserve.cluster.manifest import read_manifest
 from splitserve.errors import UserError
 from splitserve.rpc.address import parse_address
 
-STAND_IN_CLI = [sys.executable, str(Path(__file__).with_name("stand_in_cli.py"))]
+STUB_CLI = [sys.executable, str(Path(__file__).with_name("stub_cli.py"))]
 
 
 def build_up_command(directory, *arguments):
-    return [*STAND_IN_CLI, "cluster", "up", "--dir", str(directory), "--port", "0", *arguments]
+    return [*STUB_CLI, "cluster", "up", "--dir", str(directory), "--port", "0", *arguments]
 
 
 @contextlib.contextmanager
@@ -84,7 +84,7 @@ def directory(tmp_path_factory):
     # The path is longer than a Unix socket address.
     directory = tmp_path_factory.mktemp("cluster") / ("x" * 120)
     with start_launcher(directory, "--shards", "2", "--spares", "1", "--api-key", "secret"):
-        # A stand-in gateway reports healthy whether or not the other nodes listen yet.
+        # A stub gateway reports healthy whether or not the other nodes listen yet.
         wait_until(lambda: all(map(is_answering, read_manifest(directory)["nodes"])))
         yield directory
 
@@ -136,7 +136,7 @@ def test_overlapping_faults_end_independently(directory):
 def test_fault_ends_although_its_command_is_killed(directory):
     node = get_node(directory, "gateway-1")
     arguments = ["--dir", str(directory), "pause", "gateway-1", "--duration", "1"]
-    with subprocess.Popen([*STAND_IN_CLI, "cluster", "fault", *arguments]) as command:
+    with subprocess.Popen([*STUB_CLI, "cluster", "fault", *arguments]) as command:
         wait_until(lambda: is_stopped(node))
         command.kill()
     assert is_answering(node)
@@ -218,7 +218,7 @@ def test_no_process_outlives_the_launcher_and_the_cluster_resumes(tmp_path, sign
 def test_start_up_failure_names_the_node_and_leaves_the_directory_usable(tmp_path):
     error = get_launcher_error(tmp_path, "--shards", "1", FAILING_ROLE="gateway")
     assert re.search(r"gateway-[01] exited with code 1", error)
-    assert "stand-in failure" in error
+    assert "stub failure" in error
     assert not (tmp_path / "cluster.json").exists()
     with start_launcher(tmp_path, "--shards", "2"):
         assert get_node(tmp_path, "worker-3")

@@ -29,7 +29,7 @@ def attend_to_context(context, hidden_state):
 
 
 def compute_mask(grammar, token_ids):
-    """Return a stand-in that depends on the grammar and on every token, or None for a failure."""
+    """Return a fake mask that depends on the grammar and every token, or None for a failure."""
     if grammar == f"fails after {len(token_ids)}":
         return None
     return grammar.encode() + bytes(list(token_ids)) if grammar else b""

@@ -1,4 +1,4 @@
-"""A stand-in for any role: an HTTP server with a child process, as a log node has."""
+"""A stub for any role: an HTTP server with a child process, as a log node has."""
 
 import os
 import socket
@@ -7,7 +7,7 @@ import sys
 
 name, port = sys.argv[1:]
 if name.partition("-")[0] == os.environ.get("FAILING_ROLE"):
-    sys.exit("stand-in failure")
+    sys.exit("stub failure")
 subprocess.Popen(["sleep", "600"])
 with socket.create_server(("127.0.0.1", int(port))) as server:
     while True:

@@ -1,4 +1,4 @@
-"""The `splitserve` command, with stand-in nodes in place of the roles."""
+"""The `splitserve` command, with stub nodes in place of the roles."""
 
 import sys
 from pathlib import Path
@@ -8,7 +8,7 @@ from splitserve.cluster import launcher
 
 
 def build_command(topology, paths, node):
-    script = Path(__file__).with_name("stand_in_node.py")
+    script = Path(__file__).with_name("stub_node.py")
     return [sys.executable, "-S", str(script), node.name, str(node.ports[0].listen)]
 
 
