@@ -7,11 +7,12 @@ from typing import Literal
 import msgspec
 
 from splitserve.protocol.message import Message
+from splitserve.timeouts import DEFAULT_TIMEOUTS
 
 VERSION = importlib.metadata.version("splitserve")
 
-GATEWAY_REPORT_INTERVAL_S = 0.25
-GATEWAY_SILENCE_S = 6 * GATEWAY_REPORT_INTERVAL_S
+GATEWAY_REPORT_INTERVAL_S = DEFAULT_TIMEOUTS.gateway_report_interval_s
+GATEWAY_SILENCE_S = DEFAULT_TIMEOUTS.process_silence_s
 MAX_EVENT_COUNT = 200
 
 Role = Literal["worker", "coordinator", "log", "gateway", "scheduler"]

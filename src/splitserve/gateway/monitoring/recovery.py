@@ -92,7 +92,10 @@ def _describe_replacement(names: list[str], spare_count: int) -> str:
 
 
 def _describe_transfers(action: str, transfers: Mapping[str, Restoration]) -> str:
-    """The slowest of several workers determines the estimate."""
+    """Describe the running transfers and their remaining time.
+
+    The slowest of several workers determines the estimate.
+    """
     if len(transfers) == 1:
         condition = f"{next(iter(transfers))} has {action.format('its')}"
     else:

@@ -122,7 +122,10 @@ class WorkerClient:
         self._provision_member(effect.slot.group, layout, assignment)
 
     def _provision_member(self, group: int, layout: KvLayout, assignment: AssignLayers) -> None:
-        """A worker that already has its pool and its layers costs no round trip."""
+        """Give the worker its KV pool and its layers.
+
+        A worker that already has its pool and its layers costs no round trip.
+        """
         handle, known_info = self._context.create_pool_handle(group), self._unused_info
 
         async def load_layers(device: RemoteDevice) -> None:
