@@ -199,3 +199,38 @@ def test_interrupted_answer_does_not_wait_for_a_prompt_with_its_prefix(
     assert first.sequence.blocks[0] is second.sequence.blocks[0]
     assert (second.prefill_owner is first) == is_waiting
     assert (second.scheduled_count == 0) == is_waiting
+
+
+def reroute_cursor(harness, cursor):
+    cursors = harness.core.cursors
+    cursors.detach_cursor(cursor)
+    cursors.request_reroute(0)
+    cursors.reroute_if_due()
+
+
+def get_next_sequence(harness):
+    (pipeline,) = harness.core.cursors.pipelines
+    return pipeline.take_batch(token_budget=1)[0].cursor.sequence
+
+
+def test_rerouted_prompt_keeps_its_position_in_the_queue():
+    harness = SchedulerHarness([(0, 1)])
+    harness.send_command(RenewLease(0))
+    for token_id in (1, 2):
+        harness.start_sequence([token_id] * BLOCK_SIZE)
+        harness.advance_time()
+    older, _ = harness.core.cursors.list_cursors()
+    reroute_cursor(harness, older)
+    assert get_next_sequence(harness) is older.sequence
+
+
+def test_rerouted_prompt_overtakes_the_others_once_its_old_step_yields_a_token():
+    harness = SchedulerHarness([(0, 1)])
+    harness.start_sequence([1] * 2 * BLOCK_SIZE)
+    (late_step,), (cursor,) = harness.take_steps(), harness.core.cursors.list_cursors()
+    harness.send_command(RenewLease(0))
+    harness.start_sequence([2] * BLOCK_SIZE)
+    reroute_cursor(harness, cursor)
+    harness.finish_step(late_step, 7)
+    assert cursor.sequence.output_count == 1
+    assert get_next_sequence(harness) is cursor.sequence

@@ -10,7 +10,7 @@ from collections.abc import Iterable, KeysView, Mapping, ValuesView
 from splitserve.clock import Clock
 from splitserve.placement.replication import ReplicationPolicy
 from splitserve.placement.topology import ReplicaId, Route
-from splitserve.scheduler.batching.pipeline import Cursor, Pipeline
+from splitserve.scheduler.batching.pipeline import MAX_DECODE_ROWS, Cursor, Pipeline
 from splitserve.scheduler.health.isolation import IsolationTable
 from splitserve.scheduler.kv.inventory import KvInventory
 from splitserve.scheduler.router import DRAINING_COST, Router
@@ -88,7 +88,7 @@ class CursorTable:
         self._cursors[sequence] = {}
         for replica_index in self._policy.choose_replica_indices(self._sequence_counts):
             self._sequence_counts[replica_index] += 1
-            self._route_cursor(Cursor(sequence, replica_index))
+            self._route_cursor(Cursor(sequence, replica_index, queued_at=self._clock.now))
 
     def remove_sequence(self, sequence: Sequence) -> None:
         self._isolation.release_sequence(sequence)
@@ -100,7 +100,10 @@ class CursorTable:
         """Queue the token just appended to `sequence`, on its preferred route if possible."""
         cursors = self._cursors[sequence] = self._cursors.pop(sequence)
         for replica_index, cursor in cursors.items():
-            if pipeline := cursor.pipeline:
+            if sequence.output_count == 1 and self._is_repeating_prompt(cursor):
+                self.detach_cursor(cursor)
+                self._route_cursor(cursor)
+            elif pipeline := cursor.pipeline:
                 pipeline.requeue_cursor(cursor)
                 is_due = self._clock.now - cursor.routed_at > REBALANCE_INTERVAL_S
                 if is_due and pipeline.route != self.router.preferred_routes[replica_index]:
@@ -200,6 +203,10 @@ class CursorTable:
     def _is_active(self, pipeline: Pipeline) -> bool:
         return bool(pipeline.cursor_count or self._steps.get_route_steps(pipeline.route))
 
+    def _is_repeating_prompt(self, cursor: Cursor) -> bool:
+        """Return whether an earlier route gave the first token, and left `cursor` among prompts."""
+        return cursor.pending_count > MAX_DECODE_ROWS and not self._policy.is_mirrored
+
     def _rebalance_cursor(self, cursor: Cursor) -> None:
         if self._clock.now < self._next_move_at:
             return
@@ -266,7 +273,8 @@ class CursorTable:
             first_position=start,
             scheduled_count=start,
             isolated_end=self._isolation.get_isolated_end(sequence),
-            priority=(0 if is_repair else now) + pending_count * PREFILL_AGING_S,
+            queued_at=previous.queued_at,
+            priority=(0 if is_repair else previous.queued_at) + pending_count * PREFILL_AGING_S,
             routed_at=now,
         )
         if route not in self._pipelines:

@@ -29,6 +29,7 @@ class Cursor:
     scheduled_count: int = 0  # Tokens that are computed along the route, or in flight on it.
     is_prefilling: bool = False
     isolated_end: int = 0  # If set, it shares no step until this position is computed.
+    queued_at: float = 0.0  # When the sequence started. Its later cursors keep this.
     priority: float = 0.0
     routed_at: float = 0.0
     prefill_owner: Cursor | None = None  # It is computing blocks that this sequence shares.
@@ -48,6 +49,7 @@ class Cursor:
             self.sequence,
             self.replica_index,
             scheduled_count=self.scheduled_count,
+            queued_at=self.queued_at,
             prefill_owner=prefill_owner,
         )
 
