@@ -1,4 +1,4 @@
-"""Measures a coordinator under the `long-context` load of many groups, and a takeover.
+"""Measures a coordinator under the `long-context` load of many groups, a burst and a takeover.
 
     python -m benchmarks.coordinator run --group-count 10
 
@@ -59,6 +59,7 @@ DOCUMENT_LENGTH = 7000
 QUESTION_LENGTH = 30
 GATEWAY_COUNT = 8
 RAMP_UP_S = 20
+BURST_INTERVAL_S = 0.0005
 TAKEOVER_INTERVAL_S = 8
 
 app = typer.Typer()
@@ -193,21 +194,24 @@ async def wait_until(condition):
         await asyncio.sleep(0.1)
 
 
-def get_cpu_time(process):
-    return sum(process.cpu_times()[:2])
+def get_cpu_times(roles):
+    return np.array([sum(sum(item.cpu_times()[:2]) for item in items) for items in roles.values()])
 
 
-async def measure_interval(label, processes, pool, conversations, duration_s):
-    """`processes` has the active coordinator, and then the standby if there is one."""
-    is_same_term = pool.last_active.name == str(processes[0].pid)
+async def measure_interval(label, roles, pool, conversations, duration_s):
+    """`roles` has lists of processes, of which "active" is required."""
+    is_same_term = pool.last_active.name == str(roles["active"][0].pid)
     start_counters = pool.get_status().counters if is_same_term else {}
     totals = Conversation.totals = Totals()
     for conversation in conversations:
         conversation.max_gap_s = 0.0
-    start_times = np.array(list(map(get_cpu_time, processes)))
+    start_times = get_cpu_times(roles)
     await asyncio.sleep(duration_s)
     elapsed_s = time.monotonic() - totals.started_at
-    loads = (list(map(get_cpu_time, processes)) - start_times) / elapsed_s
+    loads = [
+        f"{role} {cpu_s / elapsed_s:.2f} ({1e6 * cpu_s / max(totals.token_count, 1):.1f})"
+        for role, cpu_s in zip(roles, get_cpu_times(roles) - start_times, strict=True)
+    ]
     counters = Counter(pool.get_status().counters) - Counter(start_counters)
     gaps_s = np.percentile([item.max_gap_s for item in conversations], [10, 50, 100])
     print(
@@ -218,12 +222,14 @@ async def measure_interval(label, processes, pool, conversations, duration_s):
         f"longest gap per session p10/p50/max {'/'.join(f'{gap:.2f}' for gap in gaps_s)} s, "
         f"slowest first token {totals.max_first_token_s:.2f} s, "
         f"{counters['prefix_cache_queries'] - counters['prefix_cache_hits']:,} uncached tokens, "
-        f"CPU of the main processes {' and '.join(f'{load:.0%}' for load in loads)}",
+        f"cores (µs per token): {', '.join(loads)}",
         flush=True,
     )
 
 
-async def measure_coordinators(cluster, group_count, run_count, mean_answer_length, stack):
+async def measure_coordinators(
+    cluster, group_count, run_count, mean_answer_length, burst_size, stack
+):
     def start_coordinator(port):
         process = start_process(stack, "coordinator", port, endpoints, directory, *worker_addresses)
         ports[process] = port
@@ -255,26 +261,45 @@ async def measure_coordinators(cluster, group_count, run_count, mean_answer_leng
             await wait_until(lambda: Conversation.totals.turn_count == len(conversations))
     for process in workers:
         process.send_signal(signal.SIGUSR1)
+    loop, seeds = asyncio.get_running_loop(), itertools.count(len(conversations))
+    log_nodes = [psutil.Process(process.pid) for process in cluster.processes.values()]
     for seed, conversation in enumerate(conversations):
         delay_s = random.Random(seed).uniform(0, RAMP_UP_S)
-        asyncio.get_running_loop().call_later(delay_s, conversation.start_turn)
+        loop.call_later(delay_s, conversation.start_turn)
 
     for _ in range(run_count):
         await asyncio.sleep(RAMP_UP_S)
         active, standby = sorted(ports, key=lambda item: str(item.pid) != pool.last_active.name)
-        await measure_interval("full load", [active, standby], pool, conversations, 10)
+        shared_roles = {"log nodes": log_nodes, "stand-ins": workers, "driver": [psutil.Process()]}
+        roles = {"active": [active], "its children": active.children(), "standby": [standby]}
+        roles |= {"standby's children": standby.children(), **shared_roles}
+        await measure_interval("full load", roles, pool, conversations, 10)
+        for index in range(burst_size):
+            delay_s, arguments = index * BURST_INTERVAL_S, (next(seeds), mean_answer_length)
+            loop.call_later(delay_s, Conversation, pools[index % GATEWAY_COUNT], *arguments)
+        await measure_interval("burst", roles, pool, conversations, 10)
         active.kill()
-        await measure_interval("takeover", [standby], pool, conversations, TAKEOVER_INTERVAL_S)
+        roles = {"active": [standby], **shared_roles}
+        await measure_interval("takeover", roles, pool, conversations, TAKEOVER_INTERVAL_S)
         start_coordinator(ports.pop(active))
 
 
 @app.command("run")
-def run_benchmark(group_count: int = 10, run_count: int = 3, mean_answer_length: int = 450):
-    """With answers of 450 tokens, ten groups start about 90 turns per second."""
+def run_benchmark(
+    group_count: int = 10, run_count: int = 3, mean_answer_length: int = 450, burst_size: int = 200
+):
+    """With answers of 450 tokens, ten groups start about 90 turns per second.
+
+    A burst opens `burst_size` sessions with new documents, beside the running ones.
+    """
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         cluster = stack.enter_context(LogCluster(directory))
-        run_node(measure_coordinators(cluster, group_count, run_count, mean_answer_length, stack))
+        run_node(
+            measure_coordinators(
+                cluster, group_count, run_count, mean_answer_length, burst_size, stack
+            )
+        )
 
 
 if __name__ == "__main__":

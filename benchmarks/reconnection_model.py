@@ -1,10 +1,13 @@
 """The `skewed` workload on several groups in virtual time, with a worker fault every 10 s.
 
 It separates the gaps of connected streams from those across a client's own reconnection.
+The figures include the ramp-up. With --pause-interval-s, each worker also has the short pauses of a
+virtual machine, which cause false suspicions.
 
     python -m benchmarks.reconnection_model --group-count 3 --session-count 600
 """
 
+import gc
 import itertools
 import logging
 from array import array
@@ -28,6 +31,8 @@ RECONNECTION_S = 0.03
 REFUSAL_DELAY_S = 1.0
 FAULT_INTERVAL_S = 10
 WARM_UP_S = 30
+MEDIAN_PAUSE_S = 0.012
+MAX_PAUSE_S = 0.1
 
 
 class Client(Process):
@@ -65,7 +70,8 @@ class Client(Process):
         self._request = messages.SessionRequest(
             session_id, "", prompt.tobytes(), SamplingParams(), turn.max_tokens, (), b""
         )
-        self._position, self._token_at, self._gap_kind = 0, self.engine.now, "first token"
+        self._position, self._token_at = 0, self.engine.now
+        self._gap_kind = f"first token of a {turn.kind} turn"
         self._subscribe()
 
     def _subscribe(self):
@@ -98,21 +104,31 @@ def inject_fault(world, worker):
     world.rng.choice([*faults, partial(worker.pause_for, 5)])()
 
 
+def pause_repeatedly(world, worker_id, interval_s):
+    duration_s = min(MEDIAN_PAUSE_S * world.rng.lognormvariate(0, 0.8), MAX_PAUSE_S)
+    world.workers[worker_id].pause_for(duration_s)
+    delay_s = world.rng.expovariate(1 / interval_s)
+    world.engine.call_later(delay_s, pause_repeatedly, world, worker_id, interval_s)
+
+
 def run_model(
     group_count: int = 3,
     session_count: int = 600,
     max_running: int = Settings.max_running,
     fault_count: int = 6,
+    pause_interval_s: float = 0,
     seed: int = 51,
 ):
     logging.disable()
+    gc.set_threshold(1_000_000)
     world = RoverlakeWorld(seed, OVERHEAD_S, Settings(max_running=max_running), group_count)
     world.wait_until_healthy()
     planner = TurnPlanner(WORKLOADS["skewed"], seed, VOCAB_SIZE, session_count, token_offset=0)
     gaps = defaultdict(list)
     world.clients = [Client(world, planner, index, gaps) for index in range(session_count)]
+    for worker in world.workers if pause_interval_s else ():
+        pause_repeatedly(world, worker.worker_id, pause_interval_s)
     world.engine.run_for(WARM_UP_S)
-    gaps.clear()
     records = world.leader.core.membership.record.workers
     first_copies = [
         worker for worker in world.workers if records[worker.worker_id].slot.replica_index == 0
@@ -124,7 +140,8 @@ def run_model(
         median_ms, p99_ms, max_ms = 1000 * np.percentile(samples, [50, 99, 100])
         print(
             f"{kind}: {len(samples):,} gaps, median {median_ms:,.0f} ms, p99 {p99_ms:,.0f}, "
-            f"longest {max_ms:,.0f}; {sum(gap_s > 0.3 for gap_s in samples):,} above 300 ms"
+            f"longest {max_ms:,.0f}; {sum(gap_s > 0.3 for gap_s in samples):,} above 300 ms, "
+            f"{sum(gap_s > 5 for gap_s in samples):,} above 5 s"
         )
     workers = world.leader.core.get_status().workers
     print(

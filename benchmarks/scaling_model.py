@@ -5,6 +5,7 @@ of `scheduler_model`. CPU times include encoding, but no sockets, TLS or kernels
 advance the virtual clock, so a role can use more than one core.
 
     python -m benchmarks.scaling_model 1 10 100
+    python -m benchmarks.scaling_model 1 15 --ring-size 8
 """
 
 import gc
@@ -17,14 +18,15 @@ import typer
 
 from splitserve.coordinator.core import CoordinatorCore
 from splitserve.coordinator.gateway_server import GatewayServer
+from splitserve.placement.topology import BackupLayout, Ring
 from splitserve.protocol.session import Announcement
 from splitserve.scheduler.core import SchedulerCore
 from splitserve.settings import Settings
 from splitserve.timeouts import DEFAULT_TIMEOUTS
 from splitserve.tokenlog.store import Put
 from splitserve.tokenlog.writer import CHECKPOINT_INTERVAL_S, LogWriter
-from splitserve.worker.core import WorkerCore
-from tests.simulation.roverlake import FRAME_OVERHEAD_BYTES, RoverlakeWorld, Users
+from tests.simulation.roverlake import FRAME_OVERHEAD_BYTES, SESSION_COUNT, RoverlakeWorld, Users
+from tests.simulation.timed_ring import TimedRingWorld
 
 OVERHEAD_S = 0.0017  # Per message, as between separate machines.
 WARM_UP_S = 3
@@ -93,12 +95,16 @@ def start_announcements(world):
     world.leader.call_repeatedly(DEFAULT_TIMEOUTS.heartbeat_interval_s, server.send_announcement)
 
 
+def list_gaps(world):
+    return [gap_s for users in world.clients for gaps in users.gaps.values() for gap_s in gaps]
+
+
 def measure_load(world):
     for collection in (cpu_times, message_counts, byte_counts, *(u.gaps for u in world.clients)):
         collection.clear()
     duration_s = CHECKPOINT_INTERVAL_S
     world.engine.run_for(duration_s)
-    gaps_s = [gap_s for users in world.clients for gaps in users.gaps.values() for gap_s in gaps]
+    gaps_s = list_gaps(world)
     token_count = len(gaps_s)
     print(f"  {token_count / duration_s:,.0f} tokens/s, longest gap {1000 * max(gaps_s):.0f} ms")
     for role, cpu_s in sorted(cpu_times.items()):
@@ -115,29 +121,35 @@ def measure_load(world):
 
 
 def measure_takeover(world):
-    world.leader.kill()
-    world.engine.run_for(0.1)
-    cpu_times.clear()
+    for collection in (cpu_times, *(users.gaps for users in world.clients)):
+        collection.clear()
     world.replace_leader()
     world.engine.run_for(TAKEOVER_S)
     running_count = len(world.leader.core.sessions.admission.running)
     print(
-        f"  takeover: {cpu_times['main core']:.2f} s of the main core for {running_count} sessions"
+        f"  takeover: {cpu_times['main core']:.2f} s of the main core for {running_count} "
+        f"sessions, longest gap without CPU time {1000 * max(list_gaps(world)):.0f} ms"
     )
 
 
-def run_model(group_counts: list[int]):
+def create_world(group_count, ring_size):
+    if not ring_size:
+        return RoverlakeWorld(1, OVERHEAD_S, Settings(), group_count)
+    ring = Ring(ring_size, SESSION_COUNT, BackupLayout.MIXED)
+    return TimedRingWorld(ring, overhead_ms=1000 * OVERHEAD_S, group_count=group_count)
+
+
+def run_model(group_counts: list[int], ring_size: int = 0):
     logging.disable()
     gc.disable()  # A collection would scan every simulated node, and be charged to one.
     charge_calls("main core", CoordinatorCore)
     charge_calls("main announcements", GatewayServer, "send_announcement")
     charge_calls("main log writer", LogWriter, "enqueue_entries", "build_batch", "complete_batch")
     charge_calls("groups", SchedulerCore)
-    charge_calls("workers", WorkerCore)
     for group_count in group_counts:
         print(f"{group_count} groups", flush=True)
         links.clear()
-        world = RoverlakeWorld(1, OVERHEAD_S, Settings(), group_count)
+        world = create_world(group_count, ring_size)
         world.store.apply_transaction = count_transactions(world.store.apply_transaction)
         world.network.send_message = count_messages(world.network.send_message)
         world.network.send_reliably = count_messages(world.network.send_reliably)

@@ -40,13 +40,13 @@ class TimedRingWorker(RingWorker, roverlake.TimedWorker):
 
 
 class TimedRingWorld(RingWorld):
-    def __init__(self, ring, seed=1, overhead_ms=0.5, disk_speed=2):
+    def __init__(self, ring, seed=1, overhead_ms=0.5, disk_speed=2, group_count=1):
         self.rng, self.engine = random.Random(seed), Engine()
         self.settings = Settings(has_credentials=True)
         self.network = roverlake.CappedNetwork(self.engine, self.rng, overhead_ms / 1000)
-        specs = [WorkerSpec(PROFILE.worker_memory, "")] * ring.worker_count
+        specs = [WorkerSpec(PROFILE.worker_memory, "")] * ring.worker_count * group_count
         measure_shard = ModelStore(load_model(PROFILE.model)).measure_shard
-        topology = Topology(LAYER_COUNT, 2, 1, 8192, ring=ring)
+        topology = Topology(LAYER_COUNT, 2, group_count, 8192, ring=ring)
         self.placement = plan_placement(topology, LAYER_COUNT, measure_shard, specs)
         self.layouts = plan_layouts(self.placement, specs)
         self.layer_load_s = self.placement.required_bytes[1] / (disk_speed * 1e9 / 25)

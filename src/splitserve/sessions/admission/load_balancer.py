@@ -8,6 +8,9 @@ from splitserve.sessions.admission.queue import QueueEntry
 
 LOAD_COST_TOKENS = 200  # The cached tokens worth giving up for a group with one session fewer.
 SHORT_PROMPT_BLOCKS = 2  # With no more to compute, a prompt overtakes the long ones in its group.
+# A token that is computed also delays the prompts behind it, so its cost rises by one for this many
+# tokens of backlog. See journal/skewed-first-tokens.md.
+BACKLOG_COST_TOKENS = 1000
 
 
 class _Cost(NamedTuple):
@@ -48,7 +51,9 @@ def _compute_cost(group: GroupView, entry: QueueEntry, block_size: int) -> _Cost
         return None
     stored_count = group.affinity.count_stored_blocks(entry.prefix_hashes, cached_count)
     missing_count = len(entry.prefix_hashes) - cached_count - stored_count
-    token_count = group.capacity.session_count * LOAD_COST_TOKENS + missing_count * block_size
+    token_count = missing_count * block_size
+    token_count += token_count * group.prefill_token_count // BACKLOG_COST_TOKENS
+    token_count += group.capacity.session_count * LOAD_COST_TOKENS
     if missing_count > SHORT_PROMPT_BLOCKS:
         token_count += group.prefill_token_count
     return _Cost(-recovered_count, missing_count if session.position else 0, token_count)
