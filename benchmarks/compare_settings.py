@@ -148,7 +148,8 @@ def main():
     with harness.parse_options(parser) as options:
         histories = []
         harness.print_table(measure_variants(options, histories))
-    harness.check_histories(histories, ignored_promises=["P3"] * ("replay" in options.replication))
+    has_replay = "replay" in options.replication
+    harness.check_histories(histories, lambda violation: has_replay and violation.promise == "P3")
 
 
 if __name__ == "__main__":

@@ -96,12 +96,12 @@ def list_stalled_turns(turns, since_s):
     ]
 
 
-def check_histories(histories, ignored_promises=()):
+def check_histories(histories, is_exempt=lambda violation: False):
     """Exit with code 1 on a violation. One pass computes each preloaded context only once."""
     turns = [turn for history in histories for turn in history.turns]
     violations = list(check_tokens(histories[0].start.model, turns, count_cores()))
     for history in histories:
-        violations += [v for v in check_history(history) if v.promise not in ignored_promises]
+        violations += [v for v in check_history(history) if not is_exempt(v)]
     print(f"\nCompared {sum(turn.token_count for turn in turns)} tokens with the reference")
     print_violations(violations)
     if violations:

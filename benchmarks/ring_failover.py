@@ -1,24 +1,32 @@
-"""Makes each worker of a loaded cluster the victim in turn, and measures stalls and token rates.
+"""Makes each worker of a loaded ring the victim in turn, and measures stalls and token rates.
 
-python -m benchmarks.ring_failover --workers 6 --sessions 170
-python -m benchmarks.ring_failover --workers 7 --actions kill --up=--backup-layout=neighbours
+python -m benchmarks.ring_failover --workers 6 --sessions 170 --output ring-6.json
+python -m benchmarks.ring_failover --workers 7 --actions kill --backup-layout neighbours
 
-`kill` restarts the worker after `--downtime`. `reboot` drains it first, and adds it afterwards.
+One preload serves three phases. The victims take `--actions` in rotation. Then each of `--reboots`
+is drained, restarted and added. Last, the victim with the longest stall is frozen on slow disks.
+
 "Stall" is the longest gap between two tokens from the fault to its end, and "Rejoin" the longest
-from then until every worker is healthy. "Down" is the rate in the last third of the downtime.
+from then until every worker is healthy. "Plan" is `splitserve plan`'s figure for the worst victim.
+"Healthy" is the rate just before the fault, and "Down" the rate just before its end.
 """
 
 import asyncio
-import contextlib
 import functools
 import itertools
+import json
 import logging
+import re
+import subprocess
+import sys
 from dataclasses import replace
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 
 from benchmarks import harness
+from splitserve.bench.checker import MAX_STALL_S
 from splitserve.bench.history import Fault
 from splitserve.bench.target import load_local_target
 from splitserve.bench.workload import WORKLOADS, LogNormal
@@ -28,8 +36,10 @@ from splitserve.cluster.handle import start_cluster
 from splitserve.cluster.paths import ClusterPaths
 from splitserve.cluster.profiles import NVME_RATES, PROFILES
 
-ACTIONS = ("kill", "pause", "isolate", "corrupt", "reboot")
-INTERVAL_S = 4.0
+ACTIONS = ("kill", "pause", "isolate", "corrupt")
+DEFAULT_DISK_SPEED = NVME_RATES.read_rate / 1e9
+RATE_WINDOW_S = 3.0
+SETTLING_S = 1.0
 DISK_MEASUREMENT_S = 10.0  # Until the workers report the new rate.
 POLL_INTERVAL_S = 0.1
 TIMEOUT_S = 300
@@ -38,120 +48,187 @@ TIMEOUT_S = 300
 class Trial(NamedTuple):
     action: str
     fault: Fault
+    disk_speed: float  # GB/s at full scale.
     gauges: dict  # From before the fault.
 
 
-async def wait_for_status(client, predicate):
-    async with asyncio.timeout(TIMEOUT_S):
-        while True:
-            await asyncio.sleep(POLL_INTERVAL_S)
-            if predicate(await client.get_status()):
-                return
+def scale_disk_rates(options, disk_speed):
+    return PROFILES[options.profile].disk_rates.divide_by(DEFAULT_DISK_SPEED / disk_speed)
 
 
-def is_restored(status):
-    """A ring whose disks are too slow for the promised stall stays degraded."""
-    reasons = (status["reason"] or "").split("; ")
-    return status["state"] == "healthy" or all("too slow for a failover" in r for r in reasons)
+def predict_stall(options, disk_speed):
+    profile = PROFILES[options.profile]
+    flags = {
+        "model": profile.model,
+        "memory": profile.worker_memory,
+        "workers": options.workers,
+        "sessions": profile.session_count,  # It sizes the cluster's KV pool.
+        "disk-speed": round(scale_disk_rates(options, disk_speed).read_rate),
+        "backup-layout": options.backup_layout,
+    }
+    command = [sys.executable, "-m", "splitserve", "plan"]
+    command += [f"--{name}={value}" for name, value in flags.items()]
+    report = subprocess.check_output(command, text=True)
+    return float(re.search(r"^Stall +about ([0-9.]+) s", report, re.MULTILINE)[1])
 
 
-async def set_disk_speed(target, gigabytes_per_second):
-    rates = PROFILES["roverlake"].disk_rates.divide_by(
-        NVME_RATES.read_rate / gigabytes_per_second / 1e9
-    )
-    for name in target.nodes_by_role["worker"]:
-        write_json(ClusterPaths(target.directory).get_disk_rates_file(name), rates, durable=False)
-    await asyncio.sleep(DISK_MEASUREMENT_S)
+class Scenario:
+    def __init__(self, options, target, run, client):
+        self.trials = []
+        self._options = options
+        self._target = target
+        self._run = run
+        self._client = client
+        self._disk_speed = DEFAULT_DISK_SPEED
+
+    async def inject_fault(self, action, name, duration_s):
+        """Return the stall in seconds, once the worker is healthy again."""
+        fault = await self._start_trial(action, name)
+        turns = [client.open_turn for client in self._run.clients if client.open_turn]
+        injected_action = "restart" if action == "kill" else action
+        await asyncio.to_thread(self._target.inject_fault, injected_action, name, None, duration_s)
+        fault.end_s = self._run.history.get_time()
+        self.set_disk_speed(DEFAULT_DISK_SPEED)
+        await self._finish_trial(fault)
+        return max(np.diff(turn.arrival_times).max(initial=0) for turn in turns)
+
+    async def reboot_worker(self, name):
+        def is_drained(status):
+            return any((w["name"], w["state"]) == (name, "drained") for w in status["workers"])
+
+        fault = await self._start_trial("reboot", name)
+        await self._client.change_worker("drain", name)
+        await self._wait_for_status(is_drained)
+        await asyncio.to_thread(self._target.inject_fault, "restart", name)
+        fault.end_s = self._run.history.get_time()
+        await self._client.change_worker("add", name)
+        await self._finish_trial(fault)
+
+    def set_disk_speed(self, disk_speed):
+        self._disk_speed = disk_speed
+        paths = ClusterPaths(self._target.directory)
+        rates = scale_disk_rates(self._options, disk_speed)
+        for name in self._target.nodes_by_role["worker"]:
+            write_json(paths.get_disk_rates_file(name), rates, durable=False)
+
+    async def _start_trial(self, action, name):
+        await asyncio.sleep(SETTLING_S + RATE_WINDOW_S)
+        if self._disk_speed == DEFAULT_DISK_SPEED:  # Slower disks may keep the ring degraded.
+            await self._wait_until_healthy()
+        gauges = (await self._client.get_activity())["gauges"]
+        logging.info("%s %s", action, name)
+        recorded_action = "kill" if action == "reboot" else action
+        fault = Fault(recorded_action, "worker", [name], None, False, self._run.history.get_time())
+        self.trials.append(Trial(action, fault, self._disk_speed, gauges))
+        return fault
+
+    async def _finish_trial(self, fault):
+        await self._wait_until_healthy()
+        fault.restored_s = self._run.history.get_time()
+        self._run.history.write_record(fault)
+
+    async def _wait_until_healthy(self):
+        await self._wait_for_status(lambda status: status["state"] == "healthy")
+
+    async def _wait_for_status(self, predicate):
+        async with asyncio.timeout(TIMEOUT_S):
+            while True:
+                await asyncio.sleep(POLL_INTERVAL_S)
+                if predicate(await self._client.get_status()):
+                    return
 
 
-async def run_trial(options, target, run, client, action, name):
-    def is_drained(status):
-        return any((w["name"], w["state"]) == (name, "drained") for w in status["workers"])
-
-    history, gauges = run.history, (await client.get_activity())["gauges"]
-    is_restart = action in ("kill", "reboot")
-    logging.info("%s %s", action, name)
-    fault = Fault(
-        "kill" if is_restart else action, "worker", [name], None, False, history.get_time()
-    )
-    if action == "reboot":
-        await client.change_worker("drain", name)
-        await wait_for_status(client, is_drained)
-    injection = (
-        ("restart", name, None, options.downtime)
-        if is_restart
-        else (action, name, None, options.duration)
-    )
-    await asyncio.to_thread(target.inject_fault, *injection)
-    fault.end_s = history.get_time()
-    if action == "reboot":
-        await client.change_worker("add", name)
-    await wait_for_status(client, is_restored)
-    fault.restored_s = history.get_time()
-    history.write_record(fault)
-    return Trial(action, fault, gauges)
-
-
-async def run_scenario(options, target, run):
-    names = target.nodes_by_role["worker"]
-    victims = [names[index] for index in options.victims or range(options.workers)]
-    trials = []
+async def run_scenario(options, target, predictions, run):
+    names, stalls = target.nodes_by_role["worker"], {}
     async with AsyncClient(target.urls) as client, run.apply_load(should_drain=False):
-        for action, name in itertools.product(options.actions, victims):
-            if options.disk_speed:
-                await set_disk_speed(target, options.disk_speed)
-            await asyncio.sleep(INTERVAL_S)
-            await wait_for_status(client, is_restored)
-            trials.append(await run_trial(options, target, run, client, action, name))
-        await asyncio.sleep(1)
-    return trials
+        scenario = Scenario(options, target, run, client)
+        for index, action in zip(options.victims, itertools.cycle(options.actions)):
+            stalls[index] = await scenario.inject_fault(action, names[index], options.duration)
+        for index in options.reboots:
+            await scenario.reboot_worker(names[index])
+        if options.slow_disk_speed and stalls:
+            scenario.set_disk_speed(options.slow_disk_speed)
+            await asyncio.sleep(DISK_MEASUREMENT_S - SETTLING_S - RATE_WINDOW_S)
+            duration_s = 1.5 * predictions[options.slow_disk_speed] + SETTLING_S
+            await scenario.inject_fault("pause", names[max(stalls, key=stalls.get)], duration_s)
+        await asyncio.sleep(SETTLING_S)
+    return scenario.trials
 
 
-def summarize_trials(history, trials):
+def summarize_trials(history, trials, predictions):
     starts = np.concatenate([turn.arrival_times[:-1] for turn in history.turns])
     gaps = np.concatenate([np.diff(turn.arrival_times) for turn in history.turns])
 
     def select_gaps(start_s, end_s):
-        selected = gaps[(starts + gaps > start_s) & (starts < end_s)]
-        return selected if len(selected) else np.array([np.nan])
+        return gaps[(starts + gaps > start_s) & (starts < end_s)]
 
-    for action, fault, gauges in trials:
-        start_s, end_s = fault.start_s, fault.end_s
-        rejoin_gaps = gaps[(starts >= end_s) & (starts < fault.restored_s + 1)]
+    def measure_rate(end_s):
+        is_selected = (starts > end_s - RATE_WINDOW_S) & (starts + gaps < end_s)
+        return 1 / float(gaps[is_selected].mean()) if is_selected.any() else 0.0
+
+    for action, fault, disk_speed, gauges in trials:
+        rejoin_gaps = gaps[(starts >= fault.end_s) & (starts < fault.restored_s + SETTLING_S)]
+        has_steady_state = action != "reboot" and disk_speed == DEFAULT_DISK_SPEED
         yield {
             "Fault": f"{action} {fault.nodes[0]}",
-            "Stall, s": select_gaps(start_s, end_s).max(),
-            "Expected, s": gauges["expected_stall_seconds"],
-            "Rejoin, s": rejoin_gaps.max(initial=0),
-            "Restored, s": fault.restored_s - end_s,
-            "Healthy, tokens/s": 1 / select_gaps(start_s - INTERVAL_S, start_s - 0.5).mean(),
-            "Down, tokens/s": 1 / select_gaps(end_s - (end_s - start_s) / 3, end_s).mean(),
+            "Disk, GB/s": disk_speed,
+            "Stall, s": float(select_gaps(fault.start_s, fault.end_s).max()),
+            "Plan, s": predictions[disk_speed],
+            "Status, s": gauges["expected_stall_seconds"],
+            "Downtime, s": fault.end_s - fault.start_s,
+            "Rejoin, s": float(rejoin_gaps.max(initial=0)),
+            "Restored, s": fault.restored_s - fault.end_s,
+            "Healthy, tokens/s": measure_rate(fault.start_s),
+            "Down, tokens/s": measure_rate(fault.end_s) if has_steady_state else "",
             "Writes, GB/day": gauges["disk_write_bytes_per_day"] / 1e9,
         }
 
 
-def main():
+def is_stall_of(faults, violation):
+    """The promised stall does not apply to disks for which `plan` predicts a longer one."""
+    is_stall = violation.promise == "P3" and violation.message.startswith("stall")
+    return is_stall and any(
+        fault.start_s - SETTLING_S < violation.time_s < fault.end_s for fault in faults
+    )
+
+
+def create_parser():
     parser = harness.create_parser(__doc__)
     parser.add_argument("--workers", type=int, default=7)
+    parser.add_argument("--backup-layout", default="mixed")
     parser.add_argument("--actions", nargs="+", choices=ACTIONS, default=ACTIONS)
-    parser.add_argument("--victims", nargs="+", type=int, help="default: every worker")
-    parser.add_argument("--downtime", type=float, default=12, help="seconds, of kill and reboot")
-    parser.add_argument("--duration", type=float, default=5, help="seconds, of the other faults")
+    parser.add_argument("--victims", nargs="*", type=int, help="default: every worker")
+    parser.add_argument("--reboots", nargs="*", type=int, help="default: every worker")
+    parser.add_argument("--duration", type=float, default=9, help="seconds per fault")
+    parser.add_argument("--slow-disk-speed", type=float, default=0.5, help="GB/s; 0 skips it")
     parser.add_argument("--context", type=int, help="preloaded tokens; default: the workload's")
-    parser.add_argument("--disk-speed", type=float, help="GB/s read at full scale; default: 2")
-    parser.add_argument("--up", action="append", default=[], help="a flag for `cluster up`")
-    with harness.parse_options(parser) as options, contextlib.ExitStack() as stack:
-        flags = [f"--profile={options.profile}", f"--workers={options.workers}", *options.up]
-        directory = options.dir / "".join([options.workload, *flags])
-        stack.enter_context(start_cluster(directory, *flags))
-        target = load_local_target(directory)
-        scenario = functools.partial(run_scenario, options, target)
+    parser.add_argument("--output", type=Path, help="a JSON file for benchmarks.plot_ring_stalls")
+    return parser
+
+
+def main():
+    with harness.parse_options(create_parser()) as options:
+        options.victims = range(options.workers) if options.victims is None else options.victims
+        options.reboots = range(options.workers) if options.reboots is None else options.reboots
+        speeds = filter(None, (DEFAULT_DISK_SPEED, options.slow_disk_speed))
+        predictions = {speed: predict_stall(options, speed) for speed in speeds}
         workload = WORKLOADS[options.workload]
         if count := options.context:
             workload = replace(workload, private_tokens=LogNormal(count, 0, count, count))
-        history, trials = harness.record_scenario(options, target, scenario, workload)
-    harness.print_table(summarize_trials(history, trials))
-    harness.check_histories([history])
+        flags = [f"--profile={options.profile}", f"--workers={options.workers}"]
+        flags.append(f"--backup-layout={options.backup_layout}")
+        directory = options.dir / "".join([options.workload, *flags])
+        with start_cluster(directory, *flags):
+            target = load_local_target(directory)
+            scenario = functools.partial(run_scenario, options, target, predictions)
+            history, trials = harness.record_scenario(options, target, scenario, workload)
+    rows = list(summarize_trials(history, trials, predictions))
+    harness.print_table(rows)
+    slow_faults = [trial.fault for trial in trials if predictions[trial.disk_speed] > MAX_STALL_S]
+    harness.check_histories([history], is_exempt=functools.partial(is_stall_of, slow_faults))
+    if options.output:
+        results = {"workers": options.workers, "sessions": options.sessions, "trials": rows}
+        options.output.write_text(json.dumps(results, indent=1) + "\n")
 
 
 if __name__ == "__main__":
