@@ -3,7 +3,7 @@
 import subprocess
 import sys
 
-LARGE_LIBRARIES = {"aiohttp", "cryptography", "fastapi", "numba", "numpy", "tokenizers"}
+LARGE_LIBRARIES = {"aiohttp", "cryptography", "numba", "numpy", "starlette", "tokenizers"}
 
 
 def test_listing_the_commands_imports_no_large_library():

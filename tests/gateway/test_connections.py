@@ -240,3 +240,20 @@ async def test_gateway_without_keys_refuses_a_cross_site_get(harness):
     )
     assert await read_error(response) == (403, "origin_not_allowed")
     await harness.fetch_json("/status", headers={"Sec-Fetch-Site": "same-origin"})
+
+
+async def test_head_does_not_open_a_stream(harness, send_bytes):
+    request = POST.replace(b"POST /tokenize", b"HEAD /v1/sessions/a/stream") + b"\r\n"
+    reader, _ = await send_bytes(harness.url, request)
+    assert await reader.readline() == b"HTTP/1.1 405 Method Not Allowed\r\n"
+
+
+async def test_burst_of_connections_postpones_garbage_collection(harness, monkeypatch):
+    calls = []
+    monkeypatch.setattr(listener.gc, "disable", lambda: calls.append("disable"))
+    monkeypatch.setattr(listener.gc, "enable", lambda: calls.append("enable"))
+    address = "127.0.0.1", int(harness.url.rpartition(":")[2])
+    with contextlib.ExitStack() as stack:
+        for _ in range(2 * listener.BURST_CONNECTION_COUNT):
+            stack.enter_context(socket.create_connection(address))
+        await wait_until(lambda: calls == ["disable", "enable"])

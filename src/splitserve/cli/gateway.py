@@ -55,7 +55,7 @@ def run_gateway(
     chat_template_file: options.ChatTemplateFileOption = None,
 ) -> None:
     """Serve the OpenAI-compatible HTTP API."""
-    # Imported here so that the other commands start without FastAPI.
+    # Imported here so that the other commands start without the HTTP server.
     from splitserve.gateway.http.access import parse_origin
     from splitserve.gateway.server import Gateway, GatewaySettings
     from splitserve.model.tokenizer import load_tokenizer

@@ -5,14 +5,16 @@ import contextlib
 import logging
 import socket
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import uvicorn
-from fastapi import FastAPI, Request, Response
+from starlette.applications import Starlette
 from starlette.exceptions import HTTPException
 from starlette.middleware.cors import CORSMiddleware
+from starlette.requests import Request
+from starlette.responses import Response
 
 from splitserve.errors import UserError
 from splitserve.gateway.errors import ApiError
@@ -184,21 +186,23 @@ class Gateway:
     def _add_own_event(self, severity: Severity, message: str) -> None:
         self._monitor.add_event(severity, f"{self._pool.nodes.local.name}: {message}")
 
-    def _create_app(self, tokenizer: Tokenizer, limits: SharedLimits) -> FastAPI:
-        app = FastAPI(
-            openapi_url=None,
-            exception_handlers={
-                ApiError: _handle_api_error,
-                RequestError: _handle_request_error,
-                HTTPException: _handle_routing_error,
-            },
+    def _create_app(self, tokenizer: Tokenizer, limits: SharedLimits) -> Starlette:
+        error_handlers: dict[type[Exception], Callable[..., Awaitable[Response]]] = {
+            ApiError: _handle_api_error,
+            RequestError: _handle_request_error,
+            HTTPException: _handle_routing_error,
+        }
+        app = Starlette(
+            routes=[
+                *SessionRoutes(self._pool, tokenizer, self._sessions).list_routes(),
+                *ResponseRoutes(self._pool, tokenizer, self._sessions).list_routes(),
+                *TokenizerRoutes(self._pool, tokenizer).list_routes(),
+                *ClusterRoutes(self._pool, tokenizer, self._metrics, self._sessions).list_routes(),
+                *SessionAdminRoutes(self._pool, self._keys).list_routes(),
+                *DashboardRoutes(self._monitor).list_routes(),
+            ],
+            exception_handlers=error_handlers,
         )
-        SessionRoutes(self._pool, tokenizer, self._sessions).add_routes(app.router)
-        ResponseRoutes(self._pool, tokenizer, self._sessions).add_routes(app.router)
-        TokenizerRoutes(self._pool, tokenizer).add_routes(app.router)
-        ClusterRoutes(self._pool, tokenizer, self._metrics, self._sessions).add_routes(app.router)
-        SessionAdminRoutes(self._pool, self._keys).add_routes(app.router)
-        DashboardRoutes(self._monitor).add_routes(app.router)
         # The middleware added last runs first.
         app.add_middleware(LifetimeMiddleware, limits)
         origins = self._settings.cors_origins

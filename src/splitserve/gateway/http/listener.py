@@ -6,6 +6,7 @@ needs no limit per address, which would refuse the clients behind a load balance
 """
 
 import asyncio
+import gc
 import logging
 import resource
 import socket
@@ -27,6 +28,8 @@ ACCEPT_BATCH_SIZE = 32
 BACKLOG = 4096
 SEND_BUFFER_SIZE = 256 * 1024  # The kernel would otherwise buffer 4 MiB for a slow reader.
 TIMEOUT_CHECK_INTERVAL_S = 0.5
+BURST_CONNECTION_COUNT = 8  # Accepted in one iteration of the event loop.
+BURST_DURATION_S = 0.5
 
 
 class Listener:
@@ -48,6 +51,7 @@ class Listener:
         self._connections: set[HttpConnection] = set()
         self._idle_connections: OrderedDict[HttpConnection, None] = OrderedDict()
         self._large_headers: OrderedDict[HttpConnection, None] = OrderedDict()
+        self._gc_timer: asyncio.TimerHandle | None = None
 
     async def run(self) -> None:
         """Serve until cancelled, and then abort every connection."""
@@ -75,6 +79,9 @@ class Listener:
 
     def close(self) -> None:
         self._socket.close()
+        if self._gc_timer:
+            self._gc_timer.cancel()
+            gc.enable()
 
     # ConnectionOwner
 
@@ -96,7 +103,9 @@ class Listener:
                 next(iter(self._large_headers)).abort()
 
     def _accept_connections(self, tasks: asyncio.TaskGroup) -> None:
-        for _ in range(ACCEPT_BATCH_SIZE):
+        for accepted_count in range(ACCEPT_BATCH_SIZE):
+            if accepted_count == BURST_CONNECTION_COUNT:
+                self._postpone_garbage_collection()
             try:
                 tcp_socket, _ = self._socket.accept()
             except (BlockingIOError, ConnectionAbortedError):
@@ -111,6 +120,12 @@ class Listener:
             tasks.create_task(self._open_connection(connection, tcp_socket))
             if len(self._connections) > self._max_count:
                 next(iter(self._idle_connections)).abort()
+
+    def _postpone_garbage_collection(self) -> None:
+        """A failed gateway's clients arrive together, and collections would prolong their stall."""
+        if gc.isenabled():
+            gc.disable()
+            self._gc_timer = asyncio.get_running_loop().call_later(BURST_DURATION_S, gc.enable)
 
     async def _open_connection(self, connection: HttpConnection, tcp_socket: socket.socket) -> None:
         loop = asyncio.get_running_loop()

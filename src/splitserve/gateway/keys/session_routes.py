@@ -5,9 +5,12 @@ import re
 from collections.abc import Callable
 from functools import partial
 
-from fastapi import APIRouter, Request, Response
+from starlette.requests import Request
+from starlette.responses import Response
+from starlette.routing import Route
 
 from splitserve.gateway.errors import ApiError, Json, JsonResponse
+from splitserve.gateway.http.routing import create_route
 from splitserve.gateway.keys.audit import get_audit_record
 from splitserve.gateway.keys.key_file import format_key_id
 from splitserve.gateway.keys.key_store import KeyStore
@@ -29,14 +32,16 @@ class SessionAdminRoutes:
         self._pool = pool
         self._keys = keys
 
-    def add_routes(self, router: APIRouter) -> None:
-        router.get("/admin/sessions")(self.list_sessions)
-        router.delete("/admin/sessions")(self.erase_sessions)
+    def list_routes(self) -> list[Route]:
+        return [
+            create_route("GET", "/admin/sessions", self.list_sessions),
+            create_route("DELETE", "/admin/sessions", self.erase_sessions),
+        ]
 
-    async def list_sessions(
-        self, request: Request, after: str = "", limit: str = "100"
-    ) -> Response:
+    async def list_sessions(self, request: Request) -> Response:
         build_query = self._parse_filters(request, "after", "limit")
+        after = request.query_params.get("after", "")
+        limit = request.query_params.get("limit", "100")
         if not 0 < (page_size := parse_position("limit", limit)) <= MAX_PAGE_SIZE:
             raise create_value_error("limit", f"from 1 to {MAX_PAGE_SIZE}", limit)
         page = await self._fetch_page(build_query, _parse_cursor(after), page_size)

@@ -55,6 +55,9 @@ class RequestScope(contextlib.ExitStack[bool | None]):
 
     async def read_body(self, request: Request) -> None:
         """Set `body`. The rest of a large one stays in the socket until the tenant has memory."""
+        if "Content-Length" not in request.headers and "Transfer-Encoding" not in request.headers:
+            await request.receive()  # The empty body.
+            return
         declared_size = int(request.headers.get("Content-Length", "").lstrip("0") or 0)
         self._check_body_size(declared_size)
         loop, body = asyncio.get_running_loop(), bytearray()

@@ -5,11 +5,14 @@ import time
 from functools import partial
 from typing import Any, Literal
 
-from fastapi import APIRouter, Request, Response
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
+from starlette.requests import Request
+from starlette.responses import Response
+from starlette.routing import Route
 
 from splitserve.errors import UserError
 from splitserve.gateway.errors import ApiError, JsonResponse, create_stopping_error
+from splitserve.gateway.http.routing import create_route
 from splitserve.gateway.keys.key_store import get_api_key
 from splitserve.gateway.limits.request_scope import get_request_scope
 from splitserve.gateway.limits.work_queue import get_work_queue
@@ -36,24 +39,26 @@ class ClusterRoutes:
         self._metrics = metrics
         self._start_time = int(time.time())
 
-    def add_routes(self, router: APIRouter) -> None:
-        router.get("/v1/models")(self.list_models)
-        router.get("/v1/models/{name:path}")(self.get_model)
-        router.get("/status")(self.get_status)
-        router.get("/health")(self.check_health)
-        router.get("/metrics")(self.get_metrics)
-        router.post("/admin/workers/{name}/{action}")(self.change_worker)
-        router.post("/admin/groups/{index}/{action}")(self.change_group)
-        router.post("/admin/gateways/{name}/remove")(self.remove_gateway)
+    def list_routes(self) -> list[Route]:
+        return [
+            create_route("GET", "/v1/models", self.list_models),
+            create_route("GET", "/v1/models/{name:path}", self.get_model),
+            create_route("GET", "/status", self.get_status),
+            create_route("GET", "/health", self.check_health),
+            create_route("GET", "/metrics", self.get_metrics),
+            create_route("POST", "/admin/workers/{name}/{action}", self.change_worker),
+            create_route("POST", "/admin/groups/{index}/{action}", self.change_group),
+            create_route("POST", "/admin/gateways/{name}/remove", self.remove_gateway),
+        ]
 
-    async def list_models(self) -> Response:
+    async def list_models(self, request: Request) -> Response:
         return JsonResponse({"object": "list", "data": [self._describe_model()]})
 
-    async def get_model(self, name: str) -> Response:
+    async def get_model(self, request: Request, name: str) -> Response:
         requests.check_model(name, self._tokenizer)
         return JsonResponse(self._describe_model())
 
-    async def get_status(self) -> Response:
+    async def get_status(self, request: Request) -> Response:
         body: dict[str, Any] = {
             "state": "unavailable",
             "reason": None,
@@ -76,7 +81,7 @@ class ClusterRoutes:
         nodes = self._pool.nodes.list_nodes(self._pool.get_status())
         return JsonResponse(body | {"clock_skew": describe_skew(nodes), "nodes": nodes})
 
-    async def check_health(self) -> Response:
+    async def check_health(self, request: Request) -> Response:
         if self._sessions.is_draining:
             raise create_stopping_error()
         # This route needs no key, so it does not name nodes or models.
@@ -107,7 +112,7 @@ class ClusterRoutes:
         await command.wait_for_reply()
         return JsonResponse({"name": name, "action": action})
 
-    async def change_group(self, index: str, action: str) -> Response:
+    async def change_group(self, request: Request, index: str, action: str) -> Response:
         known_action = next((known for known in _GROUP_ACTIONS if known == action), None)
         if known_action is None:
             raise requests.create_value_error("action", "add or drain", action)
@@ -116,7 +121,7 @@ class ClusterRoutes:
         await command.wait_for_reply()
         return JsonResponse({"index": number, "action": action})
 
-    async def remove_gateway(self, name: str) -> Response:
+    async def remove_gateway(self, request: Request, name: str) -> Response:
         nodes = self._pool.nodes
         states = {n.name: n.state for n in nodes.list_nodes(None) if n.role == "gateway"}
         if states.get(name) not in ("down", "stopped"):

@@ -3,9 +3,12 @@
 from importlib import resources
 from pathlib import PurePosixPath
 
-from fastapi import APIRouter, Request, Response
+from starlette.requests import Request
+from starlette.responses import Response
+from starlette.routing import Route
 
 from splitserve.gateway.errors import JsonResponse
+from splitserve.gateway.http.routing import create_route
 from splitserve.gateway.monitoring.monitor import Monitor
 
 _MEDIA_TYPES = {
@@ -43,12 +46,13 @@ class DashboardRoutes:
             for path, file in STATIC_FILES.items()
         }
 
-    def add_routes(self, router: APIRouter) -> None:
-        router.get("/activity")(self.get_activity)
-        for path in self._files:
-            router.get(path)(self.get_file)
+    def list_routes(self) -> list[Route]:
+        return [
+            create_route("GET", "/activity", self.get_activity),
+            *(create_route("GET", path, self.get_file) for path in self._files),
+        ]
 
-    async def get_activity(self) -> Response:
+    async def get_activity(self, request: Request) -> Response:
         return JsonResponse(self._monitor.get_activity())
 
     async def get_file(self, request: Request) -> Response:

@@ -3,10 +3,12 @@
 from collections.abc import Sequence
 from functools import partial
 
-from fastapi import APIRouter, Request, Response
-from starlette.responses import StreamingResponse
+from starlette.requests import Request
+from starlette.responses import Response, StreamingResponse
+from starlette.routing import Route
 
 from splitserve.gateway.errors import JsonResponse
+from splitserve.gateway.http.routing import create_route
 from splitserve.gateway.limits.request_scope import get_request_scope
 from splitserve.gateway.limits.work_queue import get_work_queue
 from splitserve.gateway.openai import requests
@@ -28,13 +30,15 @@ class SessionRoutes:
         self._tokenizer = tokenizer
         self._sessions = sessions
 
-    def add_routes(self, router: APIRouter) -> None:
-        router.post("/v1/completions")(self.create_completion)
-        router.post("/v1/chat/completions")(self.create_chat_completion)
-        router.get("/v1/sessions/{completion_id}")(self.get_session)
-        router.get("/v1/sessions/{completion_id}/stream")(self.resume_stream)
-        router.post("/v1/sessions/{completion_id}/cancel")(self.cancel_session)
-        router.delete("/v1/sessions/{completion_id}")(self.delete_session)
+    def list_routes(self) -> list[Route]:
+        return [
+            create_route("POST", "/v1/completions", self.create_completion),
+            create_route("POST", "/v1/chat/completions", self.create_chat_completion),
+            create_route("GET", "/v1/sessions/{completion_id}", self.get_session),
+            create_route("GET", "/v1/sessions/{completion_id}/stream", self.resume_stream),
+            create_route("POST", "/v1/sessions/{completion_id}/cancel", self.cancel_session),
+            create_route("DELETE", "/v1/sessions/{completion_id}", self.delete_session),
+        ]
 
     async def create_completion(self, request: Request) -> Response:
         return await self._create_sessions(request, chat=False)
@@ -46,11 +50,9 @@ class SessionRoutes:
         session_ids = parse_completion_id(completion_id)
         return await _summarize_sessions(await self._fetch_sessions(request, session_ids))
 
-    async def resume_stream(
-        self, request: Request, completion_id: str, after: str = "0"
-    ) -> Response:
+    async def resume_stream(self, request: Request, completion_id: str) -> Response:
         session_ids = parse_completion_id(completion_id)
-        field = "after"
+        field, after = "after", request.query_params.get("after", "0")
         # An EventSource reconnects to its original URL, so the header is the newer value.
         if last_event_id := request.headers.get("Last-Event-ID"):
             field, after = "Last-Event-ID", last_event_id

@@ -4,9 +4,12 @@ import asyncio
 from functools import partial
 
 import msgspec
-from fastapi import APIRouter, Request, Response
+from starlette.requests import Request
+from starlette.responses import Response
+from starlette.routing import Route
 
 from splitserve.gateway.errors import ApiError, Json, JsonResponse
+from splitserve.gateway.http.routing import create_route
 from splitserve.gateway.limits.request_scope import get_request_scope
 from splitserve.gateway.limits.work_queue import get_work_queue
 from splitserve.gateway.openai import requests
@@ -44,11 +47,13 @@ class ResponseRoutes:
         self._tokenizer = tokenizer
         self._sessions = sessions
 
-    def add_routes(self, router: APIRouter) -> None:
-        router.post("/v1/responses")(self.create_response)
-        router.get("/v1/responses/{response_id}")(self.retrieve_response)
-        router.post("/v1/responses/{response_id}/cancel")(self.cancel_response)
-        router.delete("/v1/responses/{response_id}")(self.delete_response)
+    def list_routes(self) -> list[Route]:
+        return [
+            create_route("POST", "/v1/responses", self.create_response),
+            create_route("GET", "/v1/responses/{response_id}", self.retrieve_response),
+            create_route("POST", "/v1/responses/{response_id}/cancel", self.cancel_response),
+            create_route("DELETE", "/v1/responses/{response_id}", self.delete_response),
+        ]
 
     async def create_response(self, request: Request) -> Response:
         is_streamed, sessions = await self._parse_request(request)
@@ -65,14 +70,10 @@ class ResponseRoutes:
         [text] = await self._sessions.collect_texts(request, [choice])
         return JsonResponse(encoder.build_response(text))
 
-    async def retrieve_response(
-        self,
-        request: Request,
-        response_id: str,
-        stream: str = "false",
-        starting_after: str | None = None,
-    ) -> Response:
+    async def retrieve_response(self, request: Request, response_id: str) -> Response:
         session_id = parse_response_id(response_id)
+        stream = request.query_params.get("stream", "false")
+        starting_after = request.query_params.get("starting_after")
         if stream == "true":
             return await self._resume_stream(request, session_id, starting_after)
         if stream != "false":

@@ -3,9 +3,12 @@
 from collections.abc import Callable
 from typing import Any
 
-from fastapi import APIRouter, Request, Response
+from starlette.requests import Request
+from starlette.responses import Response
+from starlette.routing import Route
 
 from splitserve.gateway.errors import Json, JsonResponse
+from splitserve.gateway.http.routing import create_route
 from splitserve.gateway.limits.request_scope import get_request_scope
 from splitserve.gateway.openai.requests import check_model, parse_body
 from splitserve.gateway.sessions.coordinators import CoordinatorPool
@@ -41,9 +44,11 @@ class TokenizerRoutes:
         self._pool = pool
         self._tokenizer = tokenizer
 
-    def add_routes(self, router: APIRouter) -> None:
-        router.post("/tokenize")(self.tokenize_text)
-        router.post("/detokenize")(self.detokenize_ids)
+    def list_routes(self) -> list[Route]:
+        return [
+            create_route("POST", "/tokenize", self.tokenize_text),
+            create_route("POST", "/detokenize", self.detokenize_ids),
+        ]
 
     async def tokenize_text(self, request: Request) -> Response:
         limits = {"max_model_len": (self._pool.last_active or self._tokenizer).context_length}

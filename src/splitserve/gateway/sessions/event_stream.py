@@ -76,7 +76,7 @@ class EventStream(Response):
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         await send({"type": "http.response.start", "status": 200, "headers": _HEADERS})
         for choice in self._choices:
-            encode = partial(self._encoder.encode_start, choice)
+            encode = partial(self._encode_first_events, choice)
             self._write_events(await self._work_queue.run_call(encode))
         for choice in self._choices:
             write = partial(self._write_tokens, choice)
@@ -95,6 +95,13 @@ class EventStream(Response):
             self._keepalive_timer.cancel()
             self._has_ended = True
         await send({"type": "http.response.body", "body": last_events})
+
+    def _encode_first_events(self, choice: Choice) -> bytes:
+        """A resumed stream gets the tokens that it has missed in the same write as its start."""
+        events = self._encoder.encode_start(choice)
+        if choice.reader.has_unread_tokens and not self._flow_control.write_paused:
+            events += self._encoder.encode_tokens(choice)
+        return events
 
     async def _deliver_and_delete(self, events: bytes) -> None:
         """Delete the sessions after the client has received `events`, and before the stream ends.

@@ -1,7 +1,6 @@
 """Lets all readers of a session on this gateway share one `SessionFeed`."""
 
 import asyncio
-import time
 from collections.abc import Callable
 from functools import partial
 
@@ -48,19 +47,28 @@ class Subscription:
 
     async def wait_for_snapshot(self) -> SessionSnapshot:
         """Return the shared copy, once it has all that was committed before this request."""
-        waiter = asyncio.create_task(self._wait_for_current_feed())
-        deadline = time.monotonic() + self._pool.timeouts.request_hold_s
+        loop, reason = asyncio.get_running_loop(), "no log quorum"
+        timer: asyncio.TimerHandle
+
+        def check_status() -> None:
+            # A coordinator holds a resumed subscription until the log has a quorum again. This
+            # client has no response headers yet, so it needs an error instead of silence.
+            nonlocal timer, reason
+            status = self._pool.get_status()
+            if status and status.state == "unavailable":
+                reason = status.reason or reason
+                timeout.reschedule(0)
+            else:
+                timer = loop.call_later(STATUS_CHECK_INTERVAL_S, check_status)
+
+        timer = loop.call_later(self._pool.timeouts.request_hold_s, check_status)
         try:
-            while not waiter.done():
-                # A coordinator holds a resumed subscription until the log has a quorum again. This
-                # client has no response headers yet, so it needs an error instead of silence.
-                status = self._pool.get_status()
-                if status and status.state == "unavailable" and time.monotonic() >= deadline:
-                    raise ApiError(503, "redundancy_exhausted", status.reason or "no log quorum")
-                await asyncio.wait([waiter], timeout=STATUS_CHECK_INTERVAL_S)
-            return waiter.result()
+            async with asyncio.timeout(None) as timeout:
+                return await self._wait_for_current_feed()
+        except TimeoutError:
+            raise ApiError(503, "redundancy_exhausted", reason) from None
         finally:
-            waiter.cancel()
+            timer.cancel()
 
     def finish_session(self, finish_reason: str) -> None:
         self._feed.finish_session(finish_reason)
