@@ -19,7 +19,7 @@ from splitserve.coordinator.schedulers.process_pool import ShadowPool
 from splitserve.coordinator.standby import Standby
 from splitserve.coordinator.term import HandoverError, LeaderTerm
 from splitserve.errors import UserError, get_first_error
-from splitserve.membership.provisioning.model_store import ModelStore
+from splitserve.membership.provisioning.model_store import ModelStore, limit_retained_memory
 from splitserve.model.loader import Model
 from splitserve.protocol.ids import StaleTermError
 from splitserve.protocol.nodes import NodeStatus
@@ -73,6 +73,7 @@ class CoordinatorServer:
     async def run(self) -> None:
         config = self._config
         gc.set_threshold(GC_THRESHOLD)
+        limit_retained_memory()
         asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, self._hand_over_term)
         listener = await self._endpoint.listen(config.host, config.port, self._gateways)
         try:
@@ -116,7 +117,8 @@ class CoordinatorServer:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._check_log(log_store))
             tasks.create_task(collector.run())
-            tasks.create_task(standby.run())
+            # After SIGTERM, its reads of the log would only delay the successor's.
+            tasks.create_task(wait_for_first(standby.run(), self._is_stopping.wait()))
             tasks.create_task(standby.survey.run(partial(self._gateways.set_nodes, "worker")))
             while True:
                 await self._serve_term(log_store, standby)
@@ -132,7 +134,7 @@ class CoordinatorServer:
         leadership = election.leadership
         logger.info("elected at epoch %d", leadership.epoch)
         self._endpoint.set_epoch(leadership.epoch)
-        self._store.sent_bytes = 0
+        self._store.reset_sent_bytes()
         self._leader_transfer.record_term_start()
         self._term = LeaderTerm(
             self._config, self._store, log_store, election, self._gateways, standby

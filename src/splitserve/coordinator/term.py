@@ -11,6 +11,7 @@ from splitserve.coordinator.bootstrap import prepare_cluster_record
 from splitserve.coordinator.config import CoordinatorConfig
 from splitserve.coordinator.core import CoordinatorCore
 from splitserve.coordinator.gateway_server import GatewayServer
+from splitserve.coordinator.schedulers.client import MAX_BATCH_LENGTH
 from splitserve.coordinator.schedulers.process import GroupProcess
 from splitserve.coordinator.standby import Standby
 from splitserve.coordinator.takeover_timer import TakeoverTimer
@@ -241,7 +242,7 @@ class LeaderTerm:
     async def _load_sessions(self) -> None:
         """Load the interrupted answers at once, and other sessions as the core requests them."""
         interrupted = await self._log.take_interrupted_sessions()
-        for page in split_sequence(interrupted, LOAD_PAGE_SIZE):
+        for page in split_sequence(interrupted, MAX_BATCH_LENGTH):
             sessions = {session.request.session_id: session for session in page}
             requested_ids = self._requested_session_ids
             self._requested_session_ids = [item for item in requested_ids if item not in sessions]

@@ -14,12 +14,15 @@ from splitserve.protocol.scheduler import (
     GroupEvent,
     GroupStatus,
     IndexBlocks,
+    StartSequence,
 )
 
 START_TIMEOUT_S = 20.0  # A group that joins at run time has no process yet.
 # After more restarts of one group's scheduler within the window, another host should try.
 MAX_RESTART_COUNT = 3
 RESTART_WINDOW_S = 10.0
+# A scheduler sends steps after each batch, so the first sessions resume while it starts the others.
+MAX_BATCH_LENGTH = 28
 
 
 class GroupFailedError(Exception):
@@ -84,8 +87,7 @@ class CommandOutbox:
 
     def add_command(self, index: int, command: GroupCommand) -> None:
         batches = self._batches.setdefault(index, [])
-        # A batch ends after each `IndexBlocks`, because many long prompts would exceed one frame.
-        if not batches or isinstance(batches[-1].commands[-1], IndexBlocks):
+        if not batches or _is_complete(batches[-1]):
             batches.append(CommandBatch([]))
         batches[-1].commands.append(command)
 
@@ -95,3 +97,9 @@ class CommandOutbox:
     def take_effects(self) -> list[SendCommandBatch]:
         batches, self._batches = self._batches, {}
         return [SendCommandBatch(index, batch) for index in batches for batch in batches[index]]
+
+
+def _is_complete(batch: CommandBatch) -> bool:
+    if isinstance(batch.commands[-1], StartSequence):
+        return len(batch.commands) >= MAX_BATCH_LENGTH
+    return isinstance(batch.commands[-1], IndexBlocks)  # Many long prompts would exceed one frame.

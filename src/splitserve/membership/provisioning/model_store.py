@@ -1,6 +1,8 @@
 """Describes shards and serves their blobs, holding only the blobs that are being transferred."""
 
 import asyncio
+import ctypes
+import platform
 from concurrent.futures import ThreadPoolExecutor
 
 from splitserve.model.loader import Model
@@ -10,9 +12,22 @@ from splitserve.placement.resources import ShardSize
 from splitserve.protocol.worker.layers import BlobSpec, BufferSpec, DefineLayer
 from splitserve.tensor.device import BLOCK_SIZE
 
-# The C allocator keeps about one freed blob per thread that has read one.
 READER_THREAD_COUNT = 4
 READ_EXPIRY_S = 10.0  # For the data of a blob whose transfer was abandoned, or is very slow.
+MAX_RETAINED_BYTES = 4 * 2**20  # Of freed memory, per arena of the C allocator.
+
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+
+
+def limit_retained_memory() -> None:
+    """Make glibc release freed blobs. By default, it keeps about one for each thread.
+
+    The kernel frees a killed process's memory before it closes the sockets, so each 100 MB would
+    delay a takeover. See journal/hot-standby.md.
+    """
+    if platform.libc_ver()[0] == "glibc":
+        for parameter in (_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD):
+            ctypes.CDLL(None).mallopt(parameter, MAX_RETAINED_BYTES)
 
 
 class ModelStore:
@@ -25,6 +40,9 @@ class ModelStore:
         self._definitions: dict[int, DefineLayer] = {}
         self._reads: dict[str, asyncio.Future[bytes]] = {}
         self._pending_digests: dict[Blob, asyncio.Task[str]] = {}
+
+    def reset_sent_bytes(self) -> None:
+        self.sent_bytes = 0
 
     def measure_shard(self, layers: range) -> ShardSize:
         shard = self.model.build_shard(layers, 1, BLOCK_SIZE)
