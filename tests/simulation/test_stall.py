@@ -2,6 +2,7 @@
 
 import pytest
 
+from splitserve.membership.events import WorkerStopping
 from tests.simulation import scenarios
 from tests.simulation.roverlake import start_full_load
 
@@ -52,6 +53,15 @@ def test_worker_fault_and_rejoin_stall_no_session_for_200_ms(inject_fault, worke
     world, users = start_full_load(seed=worker_id)
     inject_fault(world, world.workers[worker_id], FAULT_DURATION_S)
     assert users.measure_load(FAULT_DURATION_S + 2).max_gap_s < MAX_STALL_S
+
+
+@pytest.mark.parametrize("worker_id", [0, 3, 11])
+def test_planned_stop_stalls_no_session_for_150_ms(worker_id):
+    world, users = start_full_load(seed=worker_id)
+    world.leader.dispatch_event(WorkerStopping(worker_id))
+    assert users.measure_load(1).max_gap_s < 0.15
+    (group,) = world.list_groups()
+    assert not group.cursors.is_worker_used(worker_id)
 
 
 def test_crash_recomputes_no_kv_that_a_distant_replica_has_yet_to_report():

@@ -13,7 +13,7 @@ from splitserve.placement.topology import ReplicaId, Route
 from splitserve.scheduler.batching.pipeline import MAX_DECODE_ROWS, Cursor, Pipeline
 from splitserve.scheduler.health.isolation import IsolationTable
 from splitserve.scheduler.kv.inventory import KvInventory
-from splitserve.scheduler.router import DRAINING_COST, Router
+from splitserve.scheduler.router import DRAINING_COST, FREE_LAG, Router
 from splitserve.scheduler.sequence import Sequence
 from splitserve.scheduler.steps import StepTable
 
@@ -107,7 +107,7 @@ class CursorTable:
                 pipeline.requeue_cursor(cursor)
                 is_due = self._clock.now - cursor.routed_at > REBALANCE_INTERVAL_S
                 if is_due and pipeline.route != self.router.preferred_routes[replica_index]:
-                    self._rebalance_cursor(cursor)
+                    self._rebalance_cursor(cursor, pipeline.route)
 
     def end_isolation(self, cursor: Cursor) -> None:
         self._isolation.release_sequence(cursor.sequence)
@@ -207,12 +207,15 @@ class CursorTable:
         """Return whether an earlier route gave the first token, and left `cursor` among prompts."""
         return cursor.pending_count > MAX_DECODE_ROWS and not self._policy.is_mirrored
 
-    def _rebalance_cursor(self, cursor: Cursor) -> None:
+    def _rebalance_cursor(self, cursor: Cursor, route: Route) -> None:
         if self._clock.now < self._next_move_at:
             return
-        self._route_cursor(cursor, self.router.ignored_lag)
+        # As in a ring, all leave a draining worker within one round, and repeat no row.
+        is_draining = self.router.get_penalty(route) == DRAINING_COST
+        ignored_lag = FREE_LAG if is_draining else self.router.ignored_lag
+        self._route_cursor(cursor, ignored_lag)
         has_moved = cursor.pipeline is None
-        if has_moved and not self.router.ignored_lag:
+        if has_moved and not ignored_lag:
             burst_start = self._clock.now - MAX_MOVE_BURST * MOVE_INTERVAL_S
             self._next_move_at = max(self._next_move_at, burst_start) + MOVE_INTERVAL_S
 
