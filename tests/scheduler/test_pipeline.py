@@ -1,6 +1,12 @@
 import pytest
 
-from splitserve.scheduler.batching.pipeline import MAX_STEP_ROWS, Cursor, PendingOutput, Pipeline
+from splitserve.scheduler.batching.pipeline import (
+    MAX_OVERTAKING_CREDIT,
+    MAX_STEP_ROWS,
+    Cursor,
+    PendingOutput,
+    Pipeline,
+)
 from tests.scheduler.harness import BLOCK_SIZE, create_route, create_sequence
 
 TOKEN_BUDGET = 32
@@ -44,6 +50,29 @@ def test_prefill_takes_the_budget_that_decode_leaves(pipeline):
 def test_prompts_run_in_priority_order(pipeline):
     second, first = add_cursor(pipeline, 20, priority=2), add_cursor(pipeline, 20, priority=1)
     assert take_row_ranges(pipeline) == [(first, 0, 20), (second, 0, 12)]
+
+
+def test_short_prompt_overtakes_a_backlog_of_long_ones(pipeline):
+    long_cursors = [add_cursor(pipeline, 1000 - index, priority=index) for index in range(3)]
+    short = add_cursor(pipeline, 20, priority=100)
+    assert take_row_ranges(pipeline) == [(short, 0, 20), (long_cursors[0], 0, 12)]
+    assert take_row_ranges(pipeline) == [(long_cursors[0], 12, 44)]
+
+
+def test_long_prompt_keeps_half_of_the_rows_among_short_ones(pipeline):
+    long = add_cursor(pipeline, 2000, priority=0)
+    step_count = 100
+    for priority in range(1, step_count + 1):
+        add_cursor(pipeline, TOKEN_BUDGET, priority=priority)
+        take_row_ranges(pipeline)
+    assert long.scheduled_count == (step_count * TOKEN_BUDGET - MAX_OVERTAKING_CREDIT) // 2
+
+
+def test_short_prompt_does_not_overtake_the_repair_of_an_answer(pipeline):
+    answer = add_cursor(pipeline, 99, priority=0)
+    answer.sequence.append_token(1)
+    add_cursor(pipeline, 20, priority=1)
+    assert take_row_ranges(pipeline) == [(answer, 0, TOKEN_BUDGET)]
 
 
 def test_isolated_cursor_shares_no_step(pipeline):

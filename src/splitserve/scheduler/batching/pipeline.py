@@ -16,6 +16,7 @@ from splitserve.scheduler.sequence import Sequence
 MAX_DECODE_ROWS = 8  # Up to this many rows, as after a failover, are never split or deferred.
 MAX_STEP_ROWS = 256  # Keeps a wide model's activations within a frame.
 MIN_PREFILL_ROWS = 4
+MAX_OVERTAKING_CREDIT = 512  # In rows: a follow-up and the partial block before it.
 
 
 @dataclass(slots=True, eq=False)
@@ -95,6 +96,7 @@ class Pipeline:
         self._prefill_count = 0
         self._decode_queue: dict[Cursor, PendingOutput | None] = {}
         self._prefill_queue: list[Cursor] = []
+        self._overtaking_credit = MAX_OVERTAKING_CREDIT
         self._isolated_queue: list[Cursor] = []
 
     @property
@@ -216,17 +218,37 @@ class Pipeline:
         # Spread a short prompt over a few steps, instead of making one step large.
         even_share = self.count_prefill_backlog() // self.max_step_count
         row_budget = max(min(token_budget - len(chunks), even_share), MIN_PREFILL_ROWS)
-        for cursor in list(self._prefill_queue):
+        for cursor in self._order_prefill_cursors():
             limit = row_budget if cursor.sequence.output_count else min(row_budget, max_prompt_rows)
             if limit <= 0:
                 continue
             chunk = _take_chunk(cursor, limit)
             chunks.append(chunk)
-            row_budget -= chunk.end - chunk.start
-            max_prompt_rows -= chunk.end - chunk.start
+            row_count = chunk.end - chunk.start
+            row_budget -= row_count
+            max_prompt_rows -= row_count
+            credit = row_count if cursor is self._prefill_queue[0] else -row_count
+            self._overtaking_credit = min(self._overtaking_credit + credit, MAX_OVERTAKING_CREDIT)
             if chunk.is_sampled:
                 self._prefill_queue.remove(cursor)
         return chunks
+
+    def _order_prefill_cursors(self) -> list[Cursor]:
+        """Return the cursors by priority, with the shortest first while there is credit.
+
+        Each row in priority order earns the credit for one overtaking row. So a short prompt gets
+        half of the rows behind any backlog, and the backlog keeps the other half.
+        See journal/prefill-order.md.
+        """
+        cursors = list(self._prefill_queue)
+        head = cursors[0]
+        is_repair = head.sequence.output_count and head.pending_count <= MAX_OVERTAKING_CREDIT
+        if self._overtaking_credit > 0 and not is_repair:
+            shortest = min(cursors, key=lambda cursor: cursor.pending_count)
+            if 2 * shortest.pending_count <= head.pending_count:  # Or the mean wait would grow.
+                cursors.remove(shortest)
+                cursors.insert(0, shortest)
+        return cursors
 
 
 def _can_chain(sequence: Sequence, position: int, block_size: int) -> bool:
