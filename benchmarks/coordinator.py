@@ -8,6 +8,7 @@ stand-ins with full KV pools. This process plays the gateways, and checks every 
 
 import asyncio
 import itertools
+import logging
 import os
 import random
 import signal
@@ -62,7 +63,7 @@ RAMP_UP_S = 20
 BURST_INTERVAL_S = 0.0005
 TAKEOVER_INTERVAL_S = 8
 
-app = typer.Typer()
+app = typer.Typer(pretty_exceptions_enable=False)
 
 
 @dataclass
@@ -195,7 +196,14 @@ async def wait_until(condition):
 
 
 def get_cpu_times(roles):
-    return np.array([sum(sum(item.cpu_times()[:2]) for item in items) for items in roles.values()])
+    times = Counter()
+    for role, processes in roles.items():
+        for process in processes:
+            times[role] += sum(process.cpu_times()[:2])
+            if role in ("active", "standby"):
+                live_s = sum(sum(child.cpu_times()[:2]) for child in process.children())
+                times[f"{role}'s children"] = live_s + sum(process.cpu_times()[2:4])
+    return times
 
 
 async def measure_interval(label, roles, pool, conversations, duration_s):
@@ -210,7 +218,7 @@ async def measure_interval(label, roles, pool, conversations, duration_s):
     elapsed_s = time.monotonic() - totals.started_at
     loads = [
         f"{role} {cpu_s / elapsed_s:.2f} ({1e6 * cpu_s / max(totals.token_count, 1):.1f})"
-        for role, cpu_s in zip(roles, get_cpu_times(roles) - start_times, strict=True)
+        for role, cpu_s in (get_cpu_times(roles) - start_times).items()
     ]
     counters = Counter(pool.get_status().counters) - Counter(start_counters)
     gaps_s = np.percentile([item.max_gap_s for item in conversations], [10, 50, 100])
@@ -271,8 +279,7 @@ async def measure_coordinators(
         await asyncio.sleep(RAMP_UP_S)
         active, standby = sorted(ports, key=lambda item: str(item.pid) != pool.last_active.name)
         shared_roles = {"log nodes": log_nodes, "stand-ins": workers, "driver": [psutil.Process()]}
-        roles = {"active": [active], "its children": active.children(), "standby": [standby]}
-        roles |= {"standby's children": standby.children(), **shared_roles}
+        roles = {"active": [active], "standby": [standby], **shared_roles}
         await measure_interval("full load", roles, pool, conversations, 10)
         for index in range(burst_size):
             delay_s, arguments = index * BURST_INTERVAL_S, (next(seeds), mean_answer_length)
@@ -292,6 +299,7 @@ def run_benchmark(
 
     A burst opens `burst_size` sessions with new documents, beside the running ones.
     """
+    logging.disable()  # Each pool would report each coordinator's start and end.
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         cluster = stack.enter_context(LogCluster(directory))

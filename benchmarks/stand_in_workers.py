@@ -10,6 +10,8 @@ from array import array
 
 import numpy as np
 
+from splitserve.protocol.inventory import BlockList, ListBlocks
+from splitserve.protocol.nodes import DescribeNode, NodeDescription
 from splitserve.protocol.peer import ToWorker
 from splitserve.protocol.worker.blocks import CopyBlocks, DropBlocks
 from splitserve.protocol.worker.connection import AttachScheduler, Configure, Hello, WorkerInfo
@@ -76,6 +78,7 @@ class StandInWorker:
         self.endpoint = Endpoint(ToWorker, credentials)
         self.scheduler = None
         self._group = group
+        self._kv_pool = ""
         self._assignment = AssignLayers(0, [])
         self._configuration_version = 0
 
@@ -102,8 +105,23 @@ class StandInWorker:
                     incarnation, 1, 0, EXPECTED_DIGEST, {}, "", self._group.layer_count, True
                 )
             case AttachScheduler(term) if term >= self._configuration_version >> 40:
-                self.scheduler = connection
+                self.scheduler, self._kv_pool = connection, request.kv_pool
+            case DescribeNode():
+                return NodeDescription(disk_problem="")
+            case ListBlocks(since):
+                return self._list_blocks(since)
         return Done()
+
+    def _list_blocks(self, since):
+        table = self._group.table
+        blocks = table.list_changed_blocks(since)
+        return BlockList(
+            self.endpoint.incarnation,
+            self._kv_pool,
+            table.inventory_version,
+            table.encode_states(blocks),
+            table.list_new_headers(blocks, since),
+        )
 
     def _apply_command(self, command):
         group, table = self._group, self._group.table
@@ -129,12 +147,14 @@ class StandInWorker:
         table, served = self._group.table, self._assignment.served
         residency = np.zeros(self._group.layer_count, np.uint8)
         residency[served] = Residency.MEMORY
+        blocks = table.list_changed_blocks(poll.since)
+        is_inventory = poll.is_inventory or not poll.since
         return Report(
             poll_id=poll.poll_id,
             configuration_version=self._configuration_version,
             inventory_version=table.inventory_version,
-            block_states=table.encode_states(table.list_changed_blocks(poll.since)),
-            headers=None if poll.since else list(table.headers.values()),
+            block_states=table.encode_states(blocks),
+            headers=table.list_new_headers(blocks, poll.since) if is_inventory else None,
             pending_steps=list(self._group.pending_step_ids),
             running_us=0,
             running_row_count=0,
@@ -143,6 +163,6 @@ class StandInWorker:
             step_count=0,
             overrun_count=0,
             assignment_version=self._assignment.version,
-            served_layers=None if poll.since else served,
+            served_layers=served if is_inventory else None,
             residency=residency.tobytes(),
         )
