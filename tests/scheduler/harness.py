@@ -72,12 +72,12 @@ def get_incarnation(worker_id):
 class SchedulerHarness:
     """`hosts` has the worker id of each slot, by replica index and shard. Polls are answered."""
 
-    def __init__(self, hosts=((0, 1), (2, 3)), replication=Replication.STREAM):
+    def __init__(self, hosts=((0, 1), (2, 3)), replication=Replication.STREAM, depth=1):
         shard_count = len(hosts[0])
         topology = Topology(shard_count, len(hosts), 1, BLOCK_COUNT * BLOCK_SIZE)
         layer_ranges = tuple(itertools.pairwise(range(shard_count + 1)))
         placement = Placement(topology, layer_ranges, (1,) * shard_count, BLOCK_COUNT, BLOCK_SIZE)
-        settings = Settings(pipeline_depth=1, replication=replication)
+        settings = Settings(pipeline_depth=depth, replication=replication)
         start = commands.StartGroup(0, EPOCH, placement, settings, VOCAB_SIZE, "model")
         self.core = SchedulerCore(start, generation_offset=0, monotonic_s=0.0)
         self.status = None

@@ -6,7 +6,13 @@ import pytest
 
 from splitserve.placement.replication import Replication
 from splitserve.placement.topology import ReplicaId, Slot
-from splitserve.protocol.scheduler import RemoveMember, RenewLease, StartSequence, StopSequence
+from splitserve.protocol.scheduler import (
+    CommandBatch,
+    RemoveMember,
+    RenewLease,
+    StartSequence,
+    StopSequence,
+)
 from splitserve.protocol.validation import InvalidMessageError
 from splitserve.protocol.worker.blocks import Scrub
 from splitserve.protocol.worker.steps import ChainedStep, RejectionCode, StepRejected
@@ -48,6 +54,15 @@ def test_next_step_is_chained_before_the_result(harness):
     assert harness.core.counters["stale_replies"] == 1
     harness.finish_step(step, 7)
     assert [step.step_id for step in harness.take_steps()] == [chained.step.step_id]
+
+
+def test_answers_that_resume_in_parts_are_all_sent_before_the_first_result():
+    harness = SchedulerHarness(hosts=((0, 1),), depth=4)
+    for first_id in (0, 4, 8):
+        ids = range(first_id, first_id + 4)
+        starts = [StartSequence(i, next(TAGS), create_request([i], 10), [7]) for i in ids]
+        harness.dispatch_event(CommandBatch(starts))
+    assert [len(step.sampling) for step in harness.take_steps()] == [4, 4, 4]
 
 
 def test_no_step_starts_without_a_lease(harness):

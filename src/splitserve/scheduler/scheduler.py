@@ -34,6 +34,9 @@ logger = logging.getLogger(__name__)
 # See journal/chained-steps.md.
 LOOKAHEAD_S = 0.016
 MAX_LOOKAHEAD_SHARE = 0.4  # Of a route's steps in flight.
+# After a takeover, answers resume a few at a time. Until the first result their total is unknown,
+# and an even division of the first few would fill the pipeline with small steps.
+INITIAL_BATCH_SIZE = 32
 
 
 class Scheduler:
@@ -68,6 +71,7 @@ class Scheduler:
         self._output_policy = output_policy
         self._vocab_size = vocab_size
         self._counters = counters
+        self._min_rerouted_batch_size = INITIAL_BATCH_SIZE
 
     def schedule(self, epoch: int, step_latency_s: float) -> list[SendToWorker]:
         """Fill each route with steps, and return the messages for the routes' first workers."""
@@ -89,6 +93,7 @@ class Scheduler:
         Raises `InvalidMessageError`, before any change, if `result` does not fit `step`.
         """
         outputs = step.decode_outputs(result, self._vocab_size)
+        self._min_rerouted_batch_size = 1
         was_lost = step.state is StepState.LOST
         self._steps.finish_step(step, result)
         self._budget.record_result(step)
@@ -191,7 +196,7 @@ class Scheduler:
         steps = list(self._steps.get_route_steps(pipeline.route))
         messages = [self._start_step(step) for step in filter_steps(steps, StepState.READY)]
         for _ in range(pipeline.max_step_count - len(filter_steps(steps, *SENT_STATES))):
-            if not (chunks := pipeline.take_rerouted_batch()):
+            if not (chunks := pipeline.take_rerouted_batch(self._min_rerouted_batch_size)):
                 break
             step = self._create_step(pipeline, chunks, epoch)
             self._steps.move_before_unsent_steps(step)

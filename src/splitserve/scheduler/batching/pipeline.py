@@ -167,13 +167,14 @@ class Pipeline:
         chunks = self._take_decode_chunks(self._decode_queue)
         return self._add_prefill_chunks(chunks, token_budget, max_prompt_rows)
 
-    def take_rerouted_batch(self) -> list[Chunk]:
+    def take_rerouted_batch(self, min_size: int = 1) -> list[Chunk]:
         """Return the first rows of answers that have moved here. They depend on no other step."""
-        return self._take_decode_chunks(
+        cursors = (
             cursor
             for cursor in self._decode_queue
             if cursor.scheduled_count == cursor.first_position and cursor.sequence.output_count
         )
+        return self._take_decode_chunks(cursors, min_size)
 
     def queue_chained_rows(
         self, step_id: int, sampled_chunks: list[Chunk], block_size: int
@@ -195,9 +196,9 @@ class Pipeline:
             del self._isolated_queue[0]
         return chunk
 
-    def _take_decode_chunks(self, cursors: Iterable[Cursor]) -> list[Chunk]:
+    def _take_decode_chunks(self, cursors: Iterable[Cursor], min_size: int = 1) -> list[Chunk]:
         # Batches are even: steps cannot overtake, so all move at the pace of the largest.
-        batch_size = max(math.ceil(self.decode_count / self.max_step_count), 1)
+        batch_size = max(math.ceil(self.decode_count / self.max_step_count), min_size)
         chunks, row_count = [], 0
         for cursor in list(islice(cursors, batch_size)):
             start, source = cursor.scheduled_count, self._decode_queue[cursor]
