@@ -3,7 +3,7 @@
     python -m benchmarks.coordinator run --group-count 10
 
 Both coordinators, their group processes and the three log nodes are real. The workers are
-stand-ins with full KV pools. This process plays the gateways, and checks every token.
+stubs with full KV pools. This process plays the gateways, and checks every token.
 """
 
 import asyncio
@@ -25,7 +25,7 @@ import numpy as np
 import psutil
 import typer
 
-from benchmarks.stand_in_workers import VOCAB_SIZE, StandInGroup
+from benchmarks.stub_workers import VOCAB_SIZE, StubGroup
 from splitserve.cli.options import configure_logging, run_node
 from splitserve.cluster.ports import PortReservations
 from splitserve.coordinator.config import CoordinatorConfig
@@ -152,7 +152,7 @@ def name_workers(addresses):
 
 @app.command("workers", hidden=True)
 def serve_workers(credentials: Path):
-    run_node(StandInGroup(create_placement(1), Credentials(credentials)).run())
+    run_node(StubGroup(create_placement(1), Credentials(credentials)).run())
 
 
 @app.command("coordinator", hidden=True)
@@ -278,7 +278,7 @@ async def measure_coordinators(
     for _ in range(run_count):
         await asyncio.sleep(RAMP_UP_S)
         active, standby = sorted(ports, key=lambda item: str(item.pid) != pool.last_active.name)
-        shared_roles = {"log nodes": log_nodes, "stand-ins": workers, "driver": [psutil.Process()]}
+        shared_roles = {"log nodes": log_nodes, "stubs": workers, "driver": [psutil.Process()]}
         roles = {"active": [active], "standby": [standby], **shared_roles}
         await measure_interval("full load", roles, pool, conversations, 10)
         for index in range(burst_size):

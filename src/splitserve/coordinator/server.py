@@ -43,6 +43,8 @@ HANDOVER_TIMEOUT_S = 0.5  # After this, a coordinator that has resigned is a can
 
 
 class CoordinatorServer:
+    """Alternates between following the log as a standby and serving a term."""
+
     def __init__(self, config: CoordinatorConfig, model: Model, tokenizer_fingerprint: str) -> None:
         self._config = config
         self._store = ModelStore(model)

@@ -45,6 +45,8 @@ class StoredBlock(NamedTuple):
 
 
 class KvCache:
+    """Applies steps, copies and replicated KV to one pool, under the block rules."""
+
     def __init__(
         self, storage: KvStorage, handle: str, layout: KvLayout, inventory_version: int
     ) -> None:
@@ -274,7 +276,10 @@ class KvCache:
         return KvPayload(self._pool_id, bounds, headers, found.tobytes(), data), range_count
 
     def _apply_or_defer(self, apply_change: Callable[[], None], *, is_pinned: bool) -> None:
-        """If a hung device fills the queue, the change is lost, as its message could have been."""
+        """Apply a change now, or queue it while a step uses its blocks.
+
+        If a hung device fills the queue, the change is lost, as its message could have been.
+        """
         if not (is_pinned or self._deferred_changes):
             apply_change()
         elif len(self._deferred_changes) < MAX_DEFERRED_CHANGES:

@@ -28,7 +28,7 @@ VOCAB_SIZE = 4096
 PIPELINE_TIME_S = 0.045
 
 
-class StandInGroup:
+class StubGroup:
     def __init__(self, placement, credentials):
         self.layer_count = placement.layer_ranges[-1][1]
         layout = KvLayout(placement.block_count, placement.block_size, self.layer_count, 1, 4)
@@ -38,7 +38,7 @@ class StandInGroup:
         self.pending_step_ids = {}
         self._pipeline_time_s = 0
         worker_count = placement.topology.shard_count * placement.topology.replication_factor
-        self._workers = [StandInWorker(self, credentials) for _ in range(worker_count)]
+        self._workers = [StubWorker(self, credentials) for _ in range(worker_count)]
 
     async def run(self):
         """Print the workers' addresses. Steps take no time until SIGUSR1 ends the preload."""
@@ -73,7 +73,7 @@ class StandInGroup:
         self._pipeline_time_s = PIPELINE_TIME_S
 
 
-class StandInWorker:
+class StubWorker:
     def __init__(self, group, credentials):
         self.endpoint = Endpoint(ToWorker, credentials)
         self.scheduler = None
