@@ -23,3 +23,13 @@ A loaded blob is still in its buffer, so the worker verifies it there and writes
 first design had a spare download failed blobs again by itself. That cannot work, because the coordinator serves a
 blob only while its `LoadBlob` is open. So a spare keeps that request open and retries from memory. It holds no
 load slot meanwhile, and can still take a shard. No scheduler polls a spare, so its problem is only in its log.
+
+## Compiled kernels
+
+Numba's cache was the only node file without a checksum. An independent check flipped one bit in it 24 times. Eight
+times the worker crashed at every start, and 16 times it ran the damaged code. The self-test would catch some wrong
+kernels, but the cache also holds the block rules, which it does not exercise.
+
+Each entry now has a BLAKE3 checksum beside it, and is deleted if that is missing or wrong. This also covers files
+that a power loss truncated, since Numba does not sync them. Subclassing Numba's cache would avoid a second read,
+but depends on private attributes of its dispatchers.

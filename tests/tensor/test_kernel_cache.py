@@ -1,4 +1,4 @@
-"""Compilation when none of Numba's default cache locations is writable."""
+"""Compilation when the kernel cache is read-only or damaged."""
 
 import pytest
 from numba.core import caching, config
@@ -21,3 +21,19 @@ def test_read_only_installation_compiles(monkeypatch, tmp_path, has_fallback):
         set_fallback_cache_directory(tmp_path / "kernels")
     assert compile_entry_point(add_one).ctypes(1) == 2
     assert any(tmp_path.rglob("*.nbc")) == has_fallback
+
+
+@pytest.mark.parametrize("suffix", ["nbc", "nbi", "blake3"])
+@pytest.mark.parametrize(
+    "damage", [lambda data: bytes([data[0] ^ 1]) + data[1:], lambda data: b""], ids=["bit", "empty"]
+)
+def test_damaged_entry_is_compiled_again_once(tmp_path, monkeypatch, suffix, damage):
+    def decrement_value(value):
+        return value - 1
+
+    monkeypatch.setattr(config, "CACHE_DIR", str(tmp_path))
+    compile_entry_point(decrement_value)
+    (path,) = tmp_path.rglob(f"*.{suffix}")
+    path.write_bytes(damage(path.read_bytes()))
+    functions = [compile_entry_point(decrement_value) for _ in range(2)]
+    assert [(function.ctypes(3), function.cache_hits) for function in functions] == [(2, 0), (2, 1)]

@@ -162,12 +162,48 @@ def _find_cache_directory(function: Callable[..., Any]) -> Path | None:
 def lock_compilation(function: Callable[..., Any]) -> Iterator[bool]:
     """Let workers that start together compile `function` once, and the others load the result.
 
-    Yield whether the result can be cached.
+    Yield whether the result can be cached. Numba runs cached code unchecked, so an entry that does
+    not match its checksum is deleted first.
     """
     name, cache_directory = function.__qualname__, _find_cache_directory(function)
+    if cache_directory is None:
+        yield False
+        return
+    entry = _CacheEntry(cache_directory, name)
     with contextlib.ExitStack() as stack:
-        if cache_directory and not any(cache_directory.glob(f"*{name}*.nbc")):
+        if not entry.is_intact():
             lock = filelock.FileLock(cache_directory / f"{name}.lock", _COMPILE_LOCK_TIMEOUT_S)
             with contextlib.suppress(filelock.Timeout):  # The lock's holder may be paused.
                 stack.enter_context(lock)
-        yield cache_directory is not None
+            if not entry.is_intact():
+                entry.delete_files()
+        yield True
+        if not entry.is_intact():  # Numba has written to it.
+            entry.write_checksum()
+
+
+class _CacheEntry:
+    """Numba's index and data files of one function."""
+
+    def __init__(self, directory: Path, name: str) -> None:
+        self._directory = directory
+        self._pattern = f"*.{name}-*.nb[ic]"
+        self._checksum_path = directory / f"{name}.blake3"
+
+    def is_intact(self) -> bool:
+        try:
+            return self._checksum_path.read_bytes() == self._compute_checksum()
+        except OSError:
+            return False
+
+    def delete_files(self) -> None:
+        for path in self._directory.glob(self._pattern):
+            path.unlink(missing_ok=True)
+
+    def write_checksum(self) -> None:
+        with contextlib.suppress(OSError):  # The next process then compiles again.
+            self._checksum_path.write_bytes(self._compute_checksum())
+
+    def _compute_checksum(self) -> bytes:
+        paths = sorted(self._directory.glob(self._pattern))
+        return blake3.blake3(b"".join(path.read_bytes() for path in paths)).digest()
