@@ -14,6 +14,9 @@ MAX_PREFILL_STEP_ROWS = 64  # While no sequence decodes.
 MIN_DRAIN_BACKLOG = 4  # In windows.
 TARGET_FRACTION = 0.8  # Of the permitted extra time. The rest absorbs a window's oscillation.
 EXTRA_STEP_FRACTION = 0.5  # Of the target excess, for the fixed cost of steps without decode rows.
+# A window fills this many steps per stage to this many rows each, before it uses more steps.
+MIN_STEPS_PER_STAGE = 2 / 3
+MIN_ROWS_PER_STEP = 4
 
 
 class StepBudget:
@@ -81,10 +84,12 @@ class StepBudget:
     def _compute_step_limit(self, decoding: Pipeline) -> int:
         """Return the count of steps in flight at which prompt rows may only join decode steps.
 
-        Once every stage is busy, each further step delays `decoding` by a device's fixed cost.
-        A smaller window does not reduce that delay, so the window would shrink to its minimum.
+        Once the stages or their shared memory bus are busy, each further step delays `decoding` by
+        a device's fixed cost. Steps of one row would spend the whole target excess on that cost.
         """
-        return int(self._get_load(decoding) * (1 + EXTRA_STEP_FRACTION * self._target_excess))
+        max_count = self._get_load(decoding) * (1 + EXTRA_STEP_FRACTION * self._target_excess)
+        min_count = max(decoding.decode_count, math.ceil(MIN_STEPS_PER_STAGE * self._stage_count))
+        return int(min(max(self._windows[decoding].size / MIN_ROWS_PER_STEP, min_count), max_count))
 
     def _get_load(self, pipeline: Pipeline) -> int:
         # Up to one sequence per stage, none waits for another.

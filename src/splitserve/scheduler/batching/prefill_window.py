@@ -11,7 +11,7 @@ from typing import NamedTuple
 from splitserve.clock import Clock
 from splitserve.scheduler.batching.token_time import TokenTimeEstimate
 
-INITIAL_SIZE = 8
+INITIAL_SIZE = 7  # On six stages, a step then has one prompt row until its cost is measured.
 MIN_SIZE = 4  # Beside a few sequences, no size meets the target, and prompts must still progress.
 ASSUMED_ROW_COST = 2.5  # Of a prompt row until it is measured, in decode rows.
 MIN_TOKEN_TIME_RATIO = 0.75
