@@ -73,6 +73,7 @@ def record_scenario(
         duration_s=0,
         seed=options.seed,
         token_offset=random.randrange(1, vocab_size),
+        cache_types=target.fetch_cache_types(),
     )
 
     async def record_history(writer):
@@ -99,7 +100,8 @@ def list_stalled_turns(turns, since_s):
 def check_histories(histories, is_exempt=lambda violation: False):
     """Exit with code 1 on a violation. One pass computes each preloaded context only once."""
     turns = [turn for history in histories for turn in history.turns]
-    violations = list(check_tokens(histories[0].start.model, turns, count_cores()))
+    start = histories[0].start
+    violations = list(check_tokens(start.model, start.cache_types, turns, count_cores()))
     for history in histories:
         violations += [v for v in check_history(history) if not is_exempt(v)]
     print(f"\nCompared {sum(turn.token_count for turn in turns)} tokens with the reference")

@@ -2,6 +2,8 @@
 
 import json
 
+from splitserve.bench.history import read_history
+from splitserve.tensor.cache_types import CacheType, CacheTypes
 from tests.system.harness import SMALL_CLUSTER, run_command
 from tests.system.streams import Load, create_body
 
@@ -35,3 +37,13 @@ def test_replicas_take_over_quantized_kv(create_cluster):
     outputs = [stream.token_ids for stream in load.streams]
     assert outputs == compute_reference_tokens(cluster.model, load.streams, *FLAGS)
     assert outputs != compute_reference_tokens(cluster.model, load.streams)
+
+
+def test_bench_checks_tokens_with_the_cache_types_of_the_cluster(create_cluster, tmp_path):
+    cluster = create_cluster("--shards=1", "--replicas=0", *FLAGS)
+    options = ["--sessions=2", "--duration=2", "--seed=1", "--jobs=1", "--json"]
+    path = tmp_path / "history"
+    result = run_command("bench", f"--dir={cluster.directory}", f"--history={path}", *options)
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert json.loads(result.stdout)["token_count"] > 0
+    assert read_history(path).start.cache_types == CacheTypes(CacheType.Q8_0, CacheType.Q8_0)

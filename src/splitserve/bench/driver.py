@@ -19,6 +19,7 @@ from splitserve.bench.trace import Trace, TracePlanner
 from splitserve.bench.usage import poll_counters, poll_local_nodes
 from splitserve.bench.workload import Planner, TurnPlan, TurnPlanner, Workload
 from splitserve.errors import UserError, get_first_error
+from splitserve.tensor.cache_types import FLOAT16_CACHE, CacheTypes
 
 logger = logging.getLogger(__name__)
 
@@ -56,6 +57,7 @@ class RunSettings:
     # Added to each prompt token but the preloaded ones. Runs with the same seed and different
     # offsets have the same load, and find only their preloaded contexts in the prefix cache.
     token_offset: int = 0
+    cache_types: CacheTypes = FLOAT16_CACHE  # The cluster's, which the token check needs.
 
 
 class Run:
@@ -145,6 +147,7 @@ async def open_run(
             settings.has_external_faults,
             bounds,
             history.unix_start_time,
+            settings.cache_types,
         )
     )
     planner = _create_planner(settings, vocab_size)

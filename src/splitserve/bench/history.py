@@ -21,6 +21,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitserve.errors import UserError, check_format_version
+from splitserve.tensor.cache_types import FLOAT16_CACHE, CacheTypes
 
 FORMAT_VERSION = 2
 _SIGNATURE = b"splitserve history "  # The format version and a newline follow.
@@ -55,6 +56,7 @@ class RunStart(Record):
     has_external_faults: bool  # Whether faults may occur that the history does not list.
     client_bounds: tuple[int, int]  # The clients of this file. The end is exclusive.
     unix_time_s: float = 0.0  # At time 0.
+    cache_types: CacheTypes = FLOAT16_CACHE
 
 
 class RunEnd(Record):

@@ -5,15 +5,26 @@ import re
 import shlex
 import subprocess
 import sys
+import time
 import urllib.request
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import msgspec
+
 from splitserve.cluster.faults import inject_fault
 from splitserve.cluster.manifest import read_manifest
 from splitserve.errors import UserError
+from splitserve.tensor.cache_types import FLOAT16_CACHE, CacheTypes
 
 QUERY_TIMEOUT_S = 5.0
+ELECTION_TIMEOUT_S = 600.0
+POLL_INTERVAL_S = 0.25
+
+
+class _ModelDescription(msgspec.Struct):
+    max_model_len: int
+    cache_types: CacheTypes | None = FLOAT16_CACHE  # Version 0.1.0 omits it.
 
 
 @dataclass(frozen=True)
@@ -30,13 +41,25 @@ class Target:
 
     def fetch_context_length(self) -> int:
         """Ask a gateway, because `--ctx-size` may be below the model's context length."""
+        return self._fetch_model().max_model_len
+
+    def fetch_cache_types(self) -> CacheTypes:
+        """Wait until a gateway has the KV cache types, which the active coordinator announces."""
+        deadline = time.monotonic() + ELECTION_TIMEOUT_S
+        while (cache_types := self._fetch_model().cache_types) is None:
+            if time.monotonic() > deadline:
+                raise UserError(f"no coordinator became active within {ELECTION_TIMEOUT_S:g} s")
+            time.sleep(POLL_INTERVAL_S)
+        return cache_types
+
+    def _fetch_model(self) -> _ModelDescription:
         opener, errors = urllib.request.build_opener(urllib.request.ProxyHandler({})), []
         for url in self.urls:
             try:
                 request = urllib.request.Request(f"{url}/v1/models", headers=self.build_headers())
                 with opener.open(request, timeout=QUERY_TIMEOUT_S) as response:
-                    return int(json.load(response)["data"][0]["max_model_len"])
-            except (OSError, ValueError, LookupError) as error:
+                    return msgspec.convert(json.load(response)["data"][0], _ModelDescription)
+            except (OSError, ValueError, LookupError, msgspec.ValidationError) as error:
                 errors.append(f"GET {url}/v1/models: {error}")
         raise UserError(f"no gateway answers: {'; '.join(errors)}")
 

@@ -10,22 +10,28 @@ from splitserve.bench.checker import Violation
 from splitserve.bench.history import Turn
 from splitserve.model.reference import Reference
 from splitserve.model.tokenizer import load_tokenizer
+from splitserve.tensor.cache_types import CacheTypes
 
 _load_reference = functools.cache(Reference)
 
 
-def check_tokens(model: str, turns: Iterable[Turn], job_count: int) -> Iterator[Violation]:
+def check_tokens(
+    model: str, cache_types: CacheTypes, turns: Iterable[Turn], job_count: int
+) -> Iterator[Violation]:
     """A client's turns run in order in one process, which reuses the KV of their common prefix."""
     turns_by_client = defaultdict(list)
     for turn in turns:
         turns_by_client[turn.client_index].append(turn)
-    check_client = functools.partial(_check_client, model, load_tokenizer(model).vocab_size)
+    vocab_size = load_tokenizer(model).vocab_size
+    check_client = functools.partial(_check_client, model, cache_types, vocab_size)
     with ProcessPoolExecutor(job_count, multiprocessing.get_context("spawn")) as executor:
         for violations in executor.map(check_client, turns_by_client.values()):
             yield from violations
 
 
-def _check_client(model: str, vocab_size: int, turns: list[Turn]) -> list[Violation]:
+def _check_client(
+    model: str, cache_types: CacheTypes, vocab_size: int, turns: list[Turn]
+) -> list[Violation]:
     violations: list[Violation] = []
     previous_token_ids: list[int] = []
     for turn in turns:
@@ -35,7 +41,8 @@ def _check_client(model: str, vocab_size: int, turns: list[Turn]) -> list[Violat
         previous_token_ids = body["prompt"] + input_ids
         expected_ids = []
         if input_ids := input_ids[: turn.request.max_tokens]:
-            expected_ids = list(_load_reference(model).predict_tokens(body, input_ids))
+            reference = _load_reference(model, cache_types=cache_types)
+            expected_ids = list(reference.predict_tokens(body, input_ids))
         is_short = turn.outcome == "completed" and turn.token_count < turn.request.max_tokens
         if token_ids != expected_ids or is_short:
             violations.append(_describe_difference(turn, expected_ids))

@@ -221,6 +221,7 @@ def _record_history(
     from splitserve.bench.workload import Workload
     from splitserve.model.tokenizer import load_tokenizer
 
+    settings = dataclasses.replace(settings, cache_types=target.fetch_cache_types())
     workload, context_length = settings.workload, target.fetch_context_length()
     if trace_file is not None:
         trace = read_trace(trace_file, trace_speed, settings.duration_s, context_length)

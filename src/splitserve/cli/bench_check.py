@@ -42,7 +42,8 @@ def check_files(
         # Each process holds the whole model, which is known to be small only if it is synthetic.
         default_jobs = os.cpu_count() if model.startswith("synthetic:") else None
         logger.info("comparing %d turns with the reference", len(turns))
-        violations = list(check_tokens(model, turns, jobs or default_jobs or 1))
+        job_count = jobs or default_jobs or 1
+        violations = list(check_tokens(model, history.start.cache_types, turns, job_count))
     if part.count == 1:
         violations += check_history(history)
         report = build_report(history, violations, has_token_check=not skip_tokens)

@@ -48,6 +48,7 @@ class CoordinatorServer:
     def __init__(self, config: CoordinatorConfig, model: Model, tokenizer_fingerprint: str) -> None:
         self._config = config
         self._store = ModelStore(model)
+        self._cache_types = model.cache_types
         self._tokenizer_fingerprint = tokenizer_fingerprint
         self._endpoint = Endpoint(FromGateway, config.credentials)
         self._worker_endpoint = PooledEndpoint(FromWorker, config.credentials)
@@ -209,6 +210,7 @@ class CoordinatorServer:
             self._describe_startup_problem(),
             is_warming_up=not (self._term or (self._standby and self._standby.is_ready)),
             worker_latencies=self._probe.get_latencies(),
+            cache_types=self._cache_types,
         )
 
     def _describe_startup_problem(self) -> str | None:

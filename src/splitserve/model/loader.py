@@ -40,7 +40,7 @@ class Model:
         self.vocabulary = b""  # `Tokenizer.encoded_vocabulary`, if the graph must apply grammars.
         self._tensors = tensors
         self._layer_bytes = layer_bytes
-        self._cache_types = cache_types
+        self.cache_types = cache_types
         # The log stores the fingerprint, so it must depend on the model and not on this program.
         identity = config.get_identity(), content_id, layer_bytes
         self.fingerprint = hash_value((*identity, *cache_types.get_identity()))[:32]
@@ -89,7 +89,7 @@ class Model:
                 len(layers),
                 config.kv_head_count,
                 config.head_size,
-                cache_types=self._cache_types,
+                cache_types=self.cache_types,
             ),
             encode_graph(
                 llama.build_graph(config, layers, weights, self.vocabulary, first_kv_layer)

@@ -16,6 +16,7 @@ from blake3 import blake3
 from splitserve.protocol.ids import MAX_REPORTED_EPOCH
 from splitserve.protocol.message import Message
 from splitserve.protocol.nodes import EventHistory, GatewayReport, NodeReport, RemoveGateway
+from splitserve.tensor.cache_types import FLOAT16_CACHE, CacheTypes
 from splitserve.tensor.sampling import SamplingParams
 
 FinishReason = Literal["stop", "length", "cancelled", "error"]
@@ -286,6 +287,7 @@ class Announcement(Message):
     is_warming_up: bool = False  # It is a standby, and its takeover would still be slow.
     worker_latencies: dict[str, float] = {}  # By address: the mean seconds of the recent probes.
     unix_time: float = msgspec.field(default_factory=time.time)  # Only to report clock skew.
+    cache_types: CacheTypes = FLOAT16_CACHE
 
 
 SessionCommand = OpenSession | GetSession | FinishSession | DeleteSession

@@ -5,6 +5,7 @@ import time
 from functools import partial
 from typing import Any, Literal
 
+import msgspec
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 from starlette.requests import Request
 from starlette.responses import Response
@@ -130,12 +131,14 @@ class ClusterRoutes:
         return JsonResponse({"name": name, "action": "remove"})
 
     def _describe_model(self) -> dict[str, Any]:
+        announcement = self._pool.last_active
         return {
             "id": self._tokenizer.name,
             "object": "model",
             "created": self._start_time,
             "owned_by": "splitserve",
-            "max_model_len": (self._pool.last_active or self._tokenizer).context_length,
+            "max_model_len": (announcement or self._tokenizer).context_length,
+            "cache_types": msgspec.to_builtins(announcement and announcement.cache_types),
         }
 
 
