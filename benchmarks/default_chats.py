@@ -1,18 +1,20 @@
 """Counts the short chats without `max_tokens` that run at once, in a pool of 16 full contexts.
 
 python -m benchmarks.default_chats
+python -m benchmarks.default_chats --workers 6
 """
 
 import argparse
 import asyncio
 import json
 import tempfile
+import time
 from pathlib import Path
 
 import aiohttp
+import numpy as np
 
 from benchmarks import harness
-from splitserve.bench.target import load_local_target
 from splitserve.cluster.handle import start_cluster
 from splitserve.model.loader import load_model
 from splitserve.tensor.device import BLOCK_SIZE
@@ -21,50 +23,69 @@ MODEL = "synthetic:tiny"
 CONTEXT_LENGTH = 8192
 
 
-async def read_chat(http, url, index, positions, reasons):
-    messages = [{"role": "user", "content": f"Is {index} prime?"}]
-    body = {"messages": messages, "stream": True, "ignore_eos": True}
-    async with http.post(f"{url}/v1/chat/completions", json=body) as response:
-        async for line in response.content:
-            if line.startswith(b"data: {"):
-                chunk = json.loads(line.removeprefix(b"data: "))
-                positions[index], reasons[index] = chunk["position"], chunk.get("reason")
+class Chat:
+    def __init__(self, index):
+        messages = [{"role": "user", "content": f"Is {index} prime?"}]
+        self.body = {"messages": messages, "stream": True, "ignore_eos": True}
+        self.arrival_times, self.pause_reason = [], None
+
+    async def read_stream(self, http, url):
+        async with http.post(f"{url}/v1/chat/completions", json=self.body) as response:
+            async for line in response.content:
+                if line.startswith(b"data: {"):
+                    chunk = json.loads(line.removeprefix(b"data: "))
+                    new_count = chunk["position"] - len(self.arrival_times)
+                    self.arrival_times += [time.monotonic()] * new_count
+                    self.pause_reason = chunk.get("reason")
 
 
-async def count_chats(url, chat_count):
-    """Classify the chats once each has a token or a pause reason. None has ended by then."""
-    positions, reasons = [0] * chat_count, [None] * chat_count
+async def count_chats(url, chat_count, token_count):
+    """Classify the chats once each has `token_count` tokens or a pause reason."""
+    chats = list(map(Chat, range(chat_count)))
     connector = aiohttp.TCPConnector(limit=0)
     http = aiohttp.ClientSession(connector=connector, raise_for_status=True)
     async with http, asyncio.TaskGroup() as group:
-        chats = (read_chat(http, url, index, positions, reasons) for index in range(chat_count))
-        tasks = list(map(group.create_task, chats))
-        while not all(map(any, zip(positions, reasons, strict=True))):
+        tasks = [group.create_task(chat.read_stream(http, url)) for chat in chats]
+        while not all(len(c.arrival_times) >= token_count or c.pause_reason for c in chats):
             await asyncio.sleep(0.05)
         for task in tasks:
             task.cancel()
-    states = zip(positions, reasons, strict=True)
+    running = [chat for chat in chats if not chat.pause_reason]
+    gaps = np.concatenate([np.diff(chat.arrival_times) for chat in running])
     return {
         "Chats": chat_count,
-        "Running": sum(position > 0 and not reason for position, reason in states),
-        "Told that they wait": sum(map(bool, reasons)),
+        "Running": len(running),
+        "Told that they wait": chat_count - len(running),
+        "Tokens/s each": 1 / gaps.mean(),
+        "Worst gap, s": gaps.max(),
     }
 
 
+def compute_worker_memory(spec, token_count):
+    """Return the bytes for all layers of model `spec`, with float16 KV for `token_count` tokens."""
+    model = load_model(spec)
+    shard = model.build_shard(range(model.config.layer_count), token_count // BLOCK_SIZE)
+    return shard.weight_bytes + shard.kv_layout.total_bytes
+
+
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--chats", type=int, default=200)
-    parser.add_argument("--contexts", type=int, default=16, help="that fit in memory")
+    parser.add_argument("--tokens", type=int, default=150, help="that each running chat receives")
+    pool = parser.add_mutually_exclusive_group()
+    pool.add_argument("--contexts", type=int, default=16, help="that fit in memory")
+    pool.add_argument("--workers", type=int, help="use this many `large-kv` workers and their pool")
     options = parser.parse_args()
-    model, block_count = load_model(MODEL), options.contexts * CONTEXT_LENGTH // BLOCK_SIZE
-    shard = model.build_shard(range(model.config.layer_count), block_count)
-    memory = shard.weight_bytes + shard.kv_layout.total_bytes
-    flags = f"--model={MODEL}", "--shards=1", f"--worker-memory={memory}"
-    with tempfile.TemporaryDirectory(prefix="splitserve-") as name:
-        directory = Path(name)
-        with start_cluster(directory, *flags):
-            url = load_local_target(directory).urls[0]
-            row = asyncio.run(count_chats(url, options.chats))
+    if options.workers:
+        flags = ["--profile=large-kv", f"--workers={options.workers}"]
+    else:
+        memory = compute_worker_memory(MODEL, options.contexts * CONTEXT_LENGTH)
+        flags = [f"--model={MODEL}", "--shards=1", f"--worker-memory={memory}"]
+    with (
+        tempfile.TemporaryDirectory(prefix="splitserve-") as name,
+        start_cluster(Path(name), *flags) as cluster,
+    ):
+        row = asyncio.run(count_chats(cluster["gateways"][0], options.chats, options.tokens))
     harness.print_table([row])
 
 

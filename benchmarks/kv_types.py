@@ -1,45 +1,62 @@
-"""Compares the KV cache types by size, CPU time on one thread, and perplexity.
+"""Compares the KV cache types by sessions and speed through the HTTP API, and by perplexity.
 
 python -m benchmarks.kv_types --model HuggingFaceTB/SmolLM2-135M-Instruct
+
+Each type gets one shard with a replica, and the memory for two full float16 contexts. The API has
+no prompt logprobs, so the perplexity is computed in this process, by the same kernels.
 """
 
 import argparse
-import itertools
+import asyncio
+import functools
 import math
+import tempfile
+import threading
 import time
+from pathlib import Path
 from pydoc_data.topics import topics
 
 import numpy as np
+import openai
 
+from benchmarks.default_chats import CONTEXT_LENGTH, compute_worker_memory, count_chats
 from benchmarks.harness import print_table
+from benchmarks.long_prompt import Session
 from benchmarks.perplexity import compute_losses, split_text
-from splitserve.model.loader import load_model
+from splitserve.cluster.handle import start_cluster
 from splitserve.tensor.cache_types import CacheType, CacheTypes
-from splitserve.tensor.device import BLOCK_SIZE
-from tests.model.pipeline import Pipeline
 
-PREFILL_STEP_ROWS = 64
-DECODE_TOKENS = 32
+FLOAT16_CONTEXTS = 2
+CHAT_COUNT = 80  # More than fit with any type.
+SPARE_TOKENS = 1024  # Their memory holds the vocabulary.
+DECODE_TOKENS = 128
 
 
-def measure_types(options, chunks, cache_types):
-    model = load_model(options.model, cache_types)
-    pipeline = Pipeline(model, block_count=options.context // BLOCK_SIZE + 2)
-    prompt = np.resize(chunks, options.context)
-    started_s = time.process_time()
-    for position in range(0, options.context, PREFILL_STEP_ROWS):
-        pipeline.generate_tokens(prompt[position:][:PREFILL_STEP_ROWS], 1, position=position)
-    prefilled_s = time.process_time()
-    pipeline.generate_tokens([1], DECODE_TOKENS, position=options.context)
-    decode_s = time.process_time() - prefilled_s
-    layout = model.build_shard(range(model.config.layer_count), 1).kv_layout
-    losses = compute_losses(options.model, chunks, cache_types)
+@functools.cache
+def compute_perplexity(model, chunk_count, cache_type):
+    chunks = split_text(model, "".join(topics.values()), chunk_count)
+    return math.exp(np.mean(compute_losses(model, chunks, CacheTypes(cache_type, cache_type))))
+
+
+def measure_type(options, cache_type):
+    memory = compute_worker_memory(options.model, FLOAT16_CONTEXTS * CONTEXT_LENGTH + SPARE_TOKENS)
+    flags = [f"--model={options.model}", "--shards=1", "--threads=2", f"--worker-memory={memory}"]
+    flags += [f"--cache-type-k={cache_type}", f"--cache-type-v={cache_type}"]
+    session = Session(seed=0, prompt_length=options.context, max_tokens=DECODE_TOKENS)
+    with (
+        tempfile.TemporaryDirectory(prefix="splitserve-") as name,
+        start_cluster(Path(name), *flags) as cluster,
+        openai.OpenAI(base_url=f"{cluster['gateways'][0]}/v1", api_key="-") as client,
+    ):
+        sent_at = time.monotonic()
+        session.read_stream(client, cluster["model"], threading.Event())
+        counts = asyncio.run(count_chats(cluster["gateways"][0], CHAT_COUNT, token_count=2))
     return {
-        "Keys, values": f"{cache_types.key}, {cache_types.value}",
-        "Bytes per token": layout.token_bytes,
-        "Prefill, CPU ms per token": 1000 * (prefilled_s - started_s) / options.context,
-        "Decode, CPU ms per token": 1000 * decode_s / DECODE_TOKENS,
-        "Perplexity": f"{math.exp(np.mean(losses)):.4f}",
+        "Type": cache_type,
+        "Short chats at once": counts["Running"],
+        "First token, s": session.arrival_times[0] - sent_at,
+        "Tokens/s": 1 / np.diff(session.arrival_times).mean(),
+        "Perplexity": f"{compute_perplexity(options.model, options.chunks, cache_type):.4f}",
     }
 
 
@@ -47,11 +64,11 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--model", required=True)
     parser.add_argument("--chunks", type=int, default=8, help="of text, for the perplexity")
-    parser.add_argument("--context", type=int, default=2048, help="tokens, for the CPU time")
+    parser.add_argument("--context", type=int, default=2048, help="prompt tokens, for the speed")
+    parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
-    chunks = split_text(options.model, "".join(topics.values()), options.chunks)
-    pairs = itertools.product(CacheType, repeat=2)
-    print_table(measure_types(options, chunks, CacheTypes(*pair)) for pair in pairs)
+    cache_types = list(CacheType) * options.repeats
+    print_table(measure_type(options, cache_type) for cache_type in cache_types)
 
 
 if __name__ == "__main__":
