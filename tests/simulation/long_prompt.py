@@ -56,6 +56,18 @@ class PromptUsers(Users):
         return PromptFigures(self.first_token_delays[-1], rate_share, max_gap)
 
 
+@dataclass(frozen=True)
+class SharedBusStepTime:
+    """CPUs of one host. A step of few rows is bound by the memory bus, which four workers fill."""
+
+    world: RoverlakeWorld
+
+    def compute_duration(self, layer_count, positions):
+        now = self.world.engine.now
+        busy_count = 1 + sum(worker.busy_until > now for worker in self.world.workers)
+        return layer_count * 1e-4 * max(5 * max(busy_count / 4, 1), len(positions))
+
+
 def set_step_time(world, step_time):
     for worker in world.workers:
         worker.submit_run = partial(_submit_run, worker, step_time)

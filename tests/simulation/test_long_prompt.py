@@ -3,7 +3,7 @@
 import pytest
 
 from splitserve.worker.execution.step_time import StepTime
-from tests.simulation.long_prompt import DEVICES, set_step_time, start_decoding
+from tests.simulation.long_prompt import DEVICES, SharedBusStepTime, set_step_time, start_decoding
 
 
 def measure_prompt(device, session_count, prompt_length, **settings):
@@ -36,6 +36,15 @@ def test_prompt_does_not_starve_when_the_devices_become_slower():
     set_step_time(world, StepTime(*(2.5 * value for value in DEVICES["roverlake"])))
     users.wait_for_first_tokens()
     assert users.first_token_delays[-1] < 15  # One row per token time would take three minutes.
+
+
+def test_small_window_is_not_spread_over_steps_that_share_a_memory_bus():
+    world, users, _ = start_decoding("cpu", 6)
+    set_step_time(world, SharedBusStepTime(world))
+    world.engine.run_for(1)
+    figures = users.measure_prompt(500, users.measure_load(1).mean_rate)
+    assert figures.first_token_s < 4  # With one row per step, it takes 12.6 s.
+    assert figures.rate_share >= 0.5
 
 
 @pytest.mark.parametrize(
