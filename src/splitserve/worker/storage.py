@@ -90,8 +90,8 @@ class Storage:
         self.layer_loader = LayerLoader(
             layers, cache, self._device, self._runner, self._weights, *stores
         )
-        read_page, blocks = self.layer_loader.pager.read_full_page, self.directory.blocks
-        pool = TierPool(cache, layers, read_page, lambda: blocks.has_urgent_load)
+        read_pages, blocks = self.layer_loader.pager.read_full_pages, self.directory.blocks
+        pool = TierPool(cache, layers, read_pages, lambda: blocks.has_urgent_load)
         self.directory.tier.attach_pool(pool)
 
     def detach_pool(self) -> None:

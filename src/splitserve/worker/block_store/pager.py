@@ -7,7 +7,8 @@ lost, which the coordinator sees as a lower valid length.
 
 import asyncio
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Iterable, Mapping
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -54,15 +55,23 @@ class Pager:
         for layer in range(self.cache.layout.layer_count):
             self._lose_pages(layer, self._pages.list_absent_blocks(layer))
 
-    async def read_full_page(self, layer: int, block: int) -> bytes | None:
-        """Return a page as it is now, if it is full and wholly in memory or wholly in its slot."""
+    async def read_full_pages(self, layers: Iterable[int], block: int) -> dict[int, bytes]:
+        """Return a block's full pages as they are now, by layer.
+
+        A page that is partly in memory and partly in its slot is omitted.
+        """
         pages, block_size = self._pages, self.cache.layout.block_size
-        if pages.absent_lengths[layer, block] == block_size:
-            checksum = int(pages.slot_checksums[layer, block])
-            (data,) = await self._read_slots(layer, [int(pages.slots[layer, block])])
-            return data if xxh3_64_intdigest(data) == checksum else None
-        page = self.cache.read_page(layer, block)
-        return page.data if page and page.token_count == block_size else None
+        contents, checksums = {}, {}
+        for layer in layers:
+            if pages.absent_lengths[layer, block] == block_size:
+                checksums[layer] = int(pages.slot_checksums[layer, block])
+            elif (page := self.cache.read_page(layer, block)) and page.token_count == block_size:
+                contents[layer] = page.data
+        stored = await self._read_slots({i: [int(pages.slots[i, block])] for i in checksums})
+        for layer, (data,) in stored.items():
+            if xxh3_64_intdigest(data) == checksums[layer]:
+                contents[layer] = data
+        return contents
 
     # Writes
 
@@ -151,7 +160,7 @@ class Pager:
         page_limit = min(job_page_count, MAX_JOINED_PAGES)
         while len(blocks := pages.list_split_blocks(layer)[:page_limit]):
             slots, checksums = pages.slots[layer, blocks], pages.slot_checksums[layer, blocks]
-            contents = await self._read_slots(layer, slots.tolist())
+            contents = (await self._read_slots({layer: slots.tolist()}))[layer]
             for block, checksum, data in zip(
                 blocks.tolist(), checksums.tolist(), contents, strict=True
             ):
@@ -246,11 +255,15 @@ class Pager:
         pages.is_restored[layer, blocks] = False  # A later mismatch is not a torn write.
         return is_readable
 
-    async def _read_slots(self, layer: int, slots: list[int]) -> list[bytes]:
-        """Return unverified pages, which are empty after a disk error."""
-        if file := self._file:
+    async def _read_slots(self, slots: Mapping[int, list[int]]) -> dict[int, list[bytes]]:
+        """Return unverified pages by layer, from one disk job. After an error, they are empty."""
+
+        def read_layers(file: BlockFile) -> dict[int, list[bytes]]:
+            return {layer: file.read_slots(layer, indices) for layer, indices in slots.items()}
+
+        if self._file and slots:
             try:
-                return (await self._disk.run_jobs([lambda: file.read_slots(layer, slots)]))[0]
+                return (await self._disk.run_jobs([partial(read_layers, self._file)]))[0]
             except OSError as error:
                 self._record_read_error(error)
-        return [b""] * len(slots)
+        return {layer: [b""] * len(indices) for layer, indices in slots.items()}

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import fcntl
+import operator
 import os
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -17,6 +18,7 @@ from splitserve.worker.disk.monitor import DiskMonitor
 # A fast disk needs many large reads, and an urgent load waits for those in flight.
 # See journal/layer-storage.md.
 THREAD_COUNT = 8
+MAX_JOB_COUNT = 2 * THREAD_COUNT  # With one more job ready, no thread waits for the event loop.
 JOB_DURATION_S = 0.008
 MIN_JOB_BYTES = 256 * 2**10
 MAX_JOB_BYTES = 8 * 2**20
@@ -31,8 +33,7 @@ class DiskReader:
         self._threads = ThreadPoolExecutor(THREAD_COUNT, "disk")
         # Several threads that hash small pages would spend their time passing on the GIL.
         self.checksum_thread = ThreadPoolExecutor(1, "checksum")
-        # With one more job ready for each thread, none waits for the event loop.
-        self._job_slots = asyncio.Semaphore(2 * THREAD_COUNT)
+        self._job_slots = asyncio.Semaphore(MAX_JOB_COUNT)
 
     @property
     def job_bytes(self) -> int:
@@ -56,7 +57,7 @@ class DiskReader:
 
         try:
             async with asyncio.TaskGroup() as tasks:
-                for _ in range(2 * THREAD_COUNT):
+                for _ in range(min(operator.length_hint(jobs, MAX_JOB_COUNT), MAX_JOB_COUNT)):
                     tasks.create_task(run_remaining())
         except ExceptionGroup as errors:
             raise get_first_error(errors) from None

@@ -23,7 +23,7 @@ _Result = TypeVar("_Result")
 class TierPool(NamedTuple):
     cache: KvCache
     layers: LayerSet
-    read_full_page: Callable[[int, int], Awaitable[bytes | None]]  # By layer and block.
+    read_full_pages: Callable[[list[int], int], Awaitable[Pages]]  # By layers and block.
     is_disk_busy: Callable[[], bool]  # With an urgent load of layers.
 
 
@@ -146,13 +146,12 @@ async def _wait_for_disk(pool: TierPool) -> None:
 
 async def _read_pages(pool: TierPool, block: KeyedBlock) -> Pages:
     """Return the full pages that the pool has under the block's header."""
-    table, index, pages = pool.cache.table, block.header.block, {}
+    table, index = pool.cache.table, block.header.block
+    pages: dict[int, bytes] = {}
     for layers in _split_layers(pool, table.hosted_layers):
         await asyncio.sleep(0)
-        for layer in layers:
-            is_current = table.headers.get(index) == block.header
-            if is_current and (data := await pool.read_full_page(layer, index)):
-                pages[layer] = data
+        if table.headers.get(index) == block.header:
+            pages.update(await pool.read_full_pages(layers, index))
     return pages
 
 
