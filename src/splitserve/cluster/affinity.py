@@ -27,7 +27,9 @@ def plan_cores(topology: LocalTopology, cores: list[int]) -> CorePlan:
     is_capped = bool(topology.settings.link_bits_per_second)
     workers, thread_count = topology.get_nodes("worker"), topology.settings.threads
     relay_start = len(workers) * thread_count
-    shared_start = relay_start + max(len(workers) // _WORKERS_PER_RELAY, 1)
+    # A relay that is busy with one node's data delivers another's late, so spare cores add relays.
+    spare_relay_count = min((len(cores) - relay_start) // 2 - 1, len(workers))
+    shared_start = relay_start + max(len(workers) // _WORKERS_PER_RELAY, spare_relay_count, 1)
     if is_capped and len(cores) >= shared_start + _MIN_SHARED_CORES:
         worker_cores = {
             worker.name: cores[index * thread_count : (index + 1) * thread_count]
