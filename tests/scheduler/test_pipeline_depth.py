@@ -3,14 +3,15 @@ from types import SimpleNamespace
 import pytest
 
 from splitserve.clock import Clock
+from splitserve.placement.topology import BackupLayout, Ring, Topology
 from splitserve.protocol.worker.reports import FinishedStep
 from splitserve.scheduler.batching.depth import PipelineDepth
 
 
-def run_phases(phases, fixed_depth=None, wait_ratio=0.1):
+def run_phases(phases, fixed_depth=None, wait_ratio=0.1, ring=None):
     """Return the final depth. A phase is a utilization, and a step's row and output counts."""
     clock = Clock(0)
-    depth = PipelineDepth(clock, 6, fixed_depth)
+    depth = PipelineDepth(clock, Topology(6, 2, 1, 8192, ring=ring), fixed_depth)
     for utilization, row_count, output_count in phases:
         duration_us = round(utilization * 1e6)
         step = FinishedStep(1, row_count, duration_us, 0, round(wait_ratio * duration_us))
@@ -41,3 +42,9 @@ def test_depth_follows_utilization_unless_fixed(phases, expected_depth):
 def test_long_queues_lower_the_depth_although_no_device_is_saturated():
     assert run_phases([(0.8, 8, 8)], wait_ratio=0.05) == 12
     assert run_phases([(0.8, 8, 8)], wait_ratio=0.3) == 4
+
+
+def test_ring_accepts_longer_queues_than_pairs():
+    ring = Ring(6, 200, BackupLayout.MIXED)
+    assert run_phases([(0.8, 8, 8)], wait_ratio=0.3, ring=ring) == 12
+    assert run_phases([(0.8, 8, 8)], wait_ratio=0.6, ring=ring) == 4

@@ -104,7 +104,7 @@ class SchedulerCore:
         self.cursors = CursorTable(
             clock, policy, router, inventory, self._isolation, self.steps, self.counters
         )
-        self._depth = PipelineDepth(clock, topology.stage_count, settings.pipeline_depth)
+        self._depth = PipelineDepth(clock, topology, settings.pipeline_depth)
         self._output_policy = (
             Verifier(topology.replication_factor) if policy.verifies_outputs else OutputPolicy()
         )

@@ -9,11 +9,10 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from splitserve.clock import Clock, IntervalTimer
+from splitserve.placement.topology import Topology
 from splitserve.protocol.worker.reports import Report
 
 ADJUSTMENT_INTERVAL_S = 0.5
-TARGET_LOAD = 1.15
-WAIT_WEIGHT = 2  # Of the steps' time in the queues, relative to that on the devices.
 ADJUSTMENT_GAIN = 0.7  # An exponent: the load grows faster than the depth, and is noisy.
 MIN_GROWTH = 0.9  # A paused worker's queue is no evidence about the depth.
 MAX_GROWTH = 1.15
@@ -23,13 +22,26 @@ MAX_DEPTH_PER_STAGE = 2
 MIN_DECODE_SHARE = 0.75
 
 
+class _LoadRule(NamedTuple):
+    target_load: float
+    wait_weight: float  # Of the steps' time in the queues, relative to that on the devices.
+
+
+_PAIR_RULE = _LoadRule(target_load=1.15, wait_weight=2)
+# A ring's one route carries the rows of two lanes, so smaller steps are worth longer queues.
+# See journal/ring-token-time.md.
+_RING_RULE = _LoadRule(target_load=0.99, wait_weight=0.5)
+
+
 class _Sample(NamedTuple):
     ended_at: float
     busy_s: float  # The device time since the previous sample.
 
 
 class PipelineDepth:
-    def __init__(self, clock: Clock, stage_count: int, fixed_depth: int | None) -> None:
+    def __init__(self, clock: Clock, topology: Topology, fixed_depth: int | None) -> None:
+        stage_count = topology.stage_count
+        self._rule = _RING_RULE if topology.ring else _PAIR_RULE
         self.value = self._default_value = fixed_depth or stage_count * DEFAULT_DEPTH_PER_STAGE
         self._min_value = fixed_depth or stage_count * MIN_DEPTH_PER_STAGE
         self._max_value = fixed_depth or stage_count * MAX_DEPTH_PER_STAGE
@@ -63,8 +75,8 @@ class PipelineDepth:
             # More steps are smaller only while each has several decode rows to divide.
             max_growth = MAX_GROWTH if self._output_count > 2 * self._step_count else 1
             busy_s = sum(sample.busy_s for samples in self._samples.values() for sample in samples)
-            load = utilization + WAIT_WEIGHT * self._wait_s / busy_s
-            growth = (TARGET_LOAD / load) ** ADJUSTMENT_GAIN
+            load = utilization + self._rule.wait_weight * self._wait_s / busy_s
+            growth = (self._rule.target_load / load) ** ADJUSTMENT_GAIN
             value = self.value * min(max(growth, MIN_GROWTH), max_growth)
             self.value = min(max(value, self._min_value), self._max_value)
         else:
