@@ -1,0 +1,72 @@
+# Where a ring's token time goes
+
+## Problem
+
+Six workers with 170 sessions gave 14.3 tokens/s while healthy. The target is 19, the model had 21, and the
+profile's ceiling is 21.8. Seven separate machines without link caps had given 19.5, so the first guesses were the
+bytes on the capped links, and the link emulator.
+
+## Account
+
+Every worker recorded when each step arrived, ran and left. Means in ms, summed over the route, from windows of 4 to
+8 s. The tokens of these runs were not compared with the reference. All hosts were 32-vCPU virtual machines.
+
+| | Busy host | Otherwise idle host | The same, one down | After the changes | After, one down |
+|---|--:|--:|--:|--:|--:|
+| Stolen cores | 2.7 | 0.2 | 0.1 | 0.2 | 0.1 |
+| Stages whose kernels outlast the emulated time | 27% | 9% | 14% | 1% | 2% |
+| Steps in flight | 7.9 | 8.2 | 7.1 | 9.9 | 8.7 |
+| Rows per step | 23.0 | 21.4 | 27.0 | 18.5 | 20.3 |
+| Devices | 31.7 | 28.8 | 31.9 | 26.8 | 27.5 |
+| Activations on the links | 14.7 | 13.7 | 17.3 | 11.8 | 13.0 |
+| Other time between workers | 7.3 | 4.1 | 4.4 | 3.1 | 3.3 |
+| Queues and software in the workers | 10.7 | 6.7 | 9.1 | 5.9 | 7.3 |
+| From the last worker to the first | 1.5 | 0.9 | 0.7 | 0.7 | 0.3 |
+| **Tokens/s** | **15.2** | **18.4** | **15.8** | **20.7** | **19.4** |
+
+**Both guesses were wrong: most of the gap was the host.** The unchanged source gave 15.2 tokens/s on the busy host,
+with shared prefixes, and 18.4 to 19.5 on the idle one. A link carries 3.2 of its 5 MB/s, of which activations are
+2.1, KV 0.73, and reports and block listings 0.08 to 0.13. A worker's kernels read 5.7 GB/s of KV and fill about
+half of its two cores, so a slower host turns into overruns, and those into queues.
+
+The last two columns are 18 minutes later than the two before. Overruns had fallen, which no change explains, so
+**the host caused part of that gain too**. Ten workers with shared prefixes, at a depth of 17 or 18, gave 16.5, 18.1 and 19.9
+tokens/s within half a minute, while 3.4, 1.6 and 0.4 cores were stolen.
+
+## Changes
+
+| Change | Why | Its own gain |
+|---|---|---|
+| A depth rule for rings | Under jitter, the busiest device was only 80% busy | In the model, 17.6 to 18.0 tokens/s with one of six down, and 16.8 to 17.0 on seven. With little jitter, 20.3 to 20.2 |
+| Spare cores add relays | Six workers had one relay, for the traffic of all 13 nodes | Not measured alone. A relay is now 0.01 ms late |
+| The disk tier reads a block's pages in one job | A full pool made workers save two conversations a second. Each page on disk took a thread job and 16 tasks, and 30% of the stages overran | Not measured alone |
+
+### Depth
+
+The [rule for pairs](batching.md#waiting-time-as-load) aims at utilization plus twice the waiting share being 1.15.
+What smaller steps can save is the time that grows with the rows: 12 ms of a pair's token, but 25 ms of a ring's.
+Token time in ms at fixed depths, each from 3 or 4 s:
+
+| Depth | 7 | 8 | 9 | 10 | 11 | 12 |
+|---|--:|--:|--:|--:|--:|--:|
+| Six workers | | | 46.3 | 47.9 to 52.8 | 52.3 | |
+| The same host earlier, with 13 to 22% overruns | | 52.4 | | 57.8 | | 61.6 |
+| One of six down | 52.5 | 51.1 | 52.7 | 55.2 | | |
+| Busy host | | 68.0 | | 64.7 | | 69.5 |
+
+Halving only the weight was tried first, and is in the account's last two columns. It overshot by about one step. A weight
+of 0.5 with a target of 0.99 fits the optimum of every row but the second. The curves are flat: one step costs 1 to 2 ms.
+
+## Tried, without a gain
+
+| Variant | Result |
+|---|---|
+| After each step, send KV to only one of the two or three replicas, merged over the steps between | Six workers: 50.2 and 52.8 ms with it, 48.8 and 54.1 without. Ten: 51.0 and 50.3 |
+| Relays sleep until 0.25 ms before a delivery, instead of polling | The same lateness and token time |
+| Prompts fill all steps to one size (model) | 0.0 to 0.6 ms per token, for over 100 ms more until the first token |
+| One prompt row per step instead of four (model) | 0.0 to 0.4 ms, at a similar cost |
+| Block states of a third of their size (model) | 0.3 ms |
+| That, and segments, routes and KV ranges of a third (model) | 0.8 ms |
+
+The profile divides activations and the link rate by 25, but not these records. Compressing them would cost a real
+worker more CPU time than it saves on a 1 Gbit/s link.
