@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from splitserve.placement.topology import ReplicaId
 from splitserve.scheduler.kv.identity import GenerationCounter
 from splitserve.scheduler.sequence import Sequence
 from splitserve.tensor.sampling import SamplingParams
@@ -127,3 +128,17 @@ def test_running_sequence_keeps_its_reservation_when_the_pool_shrinks():
     assert (len(sequence.blocks), pool.blocks.available_count) == (8, 0)
     pool.blocks.release_sequence(sequence)
     assert pool.blocks.available_count == 4
+
+
+@pytest.mark.parametrize("is_abandoned_listed_last", [False, True])
+def test_sequence_continues_in_the_duplicate_block_with_the_most_kv(is_abandoned_listed_last):
+    sequence = create_sequence(range(7))
+    root, abandoned = allocate_headers(sequence)
+    current = replace(abandoned, block=5, generation=abandoned.generation + 1)
+    pool = Pool(term=2)
+    duplicates = [current, abandoned] if is_abandoned_listed_last else [abandoned, current]
+    for header in (root, *duplicates):
+        pool.blocks.recover_blocks([header])
+    pool.inventory.get_lengths(ReplicaId(0))[[abandoned.block, current.block]] = 1, 2
+    pool.blocks.index_blocks(sequence)
+    assert pool.blocks.match_own_blocks(sequence).shared_blocks[-1].header == current

@@ -259,9 +259,14 @@ class BlockManager:
         """
         depth = (len(sequence.tokens) - 1) // self._block_size
         tokens = sequence.tokens[depth * self._block_size :]
-        for block in reversed(self._blocks_by_tag.get(sequence.tag, ())):
-            if block.depth != depth or block.tokens != tokens or block.reference_count:
-                continue
+        candidates = [
+            block
+            for block in self._blocks_by_tag.get(sequence.tag, ())
+            if block.depth == depth and block.tokens == tokens and not block.reference_count
+        ]
+        if len(candidates) > 1:  # An earlier takeover abandoned a block that was ahead of the log.
+            candidates.sort(key=lambda block: self._inventory.get_max_length(block.header.block))
+        for block in reversed(candidates):
             chain = block.list_chain()
             is_usable = all(b.lookup_key and b.header.block < self.block_limit for b in chain)
             if is_usable and self._has_content_of(block, sequence):
