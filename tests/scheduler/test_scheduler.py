@@ -63,6 +63,7 @@ def test_answers_that_resume_in_parts_are_all_sent_before_the_first_result():
         starts = [StartSequence(i, next(TAGS), create_request([i], 10), [7]) for i in ids]
         harness.dispatch_event(CommandBatch(starts))
     assert [len(step.sampling) for step in harness.take_steps()] == [4, 4, 4]
+    assert not harness.take_messages(ChainedStep)
 
 
 def test_no_step_starts_without_a_lease(harness):

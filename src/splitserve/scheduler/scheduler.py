@@ -35,7 +35,8 @@ logger = logging.getLogger(__name__)
 LOOKAHEAD_S = 0.016
 MAX_LOOKAHEAD_SHARE = 0.4  # Of a route's steps in flight.
 # After a takeover, answers resume a few at a time. Until the first result their total is unknown,
-# and an even division of the first few would fill the pipeline with small steps.
+# and an even division of the first few would fill the pipeline with small steps. So these steps are
+# larger, and none is chained to them.
 INITIAL_BATCH_SIZE = 32
 
 
@@ -71,7 +72,7 @@ class Scheduler:
         self._output_policy = output_policy
         self._vocab_size = vocab_size
         self._counters = counters
-        self._min_rerouted_batch_size = INITIAL_BATCH_SIZE
+        self._has_result = self._is_resuming = False
 
     def schedule(self, epoch: int, step_latency_s: float) -> list[SendToWorker]:
         """Fill each route with steps, and return the messages for the routes' first workers."""
@@ -93,7 +94,7 @@ class Scheduler:
         Raises `InvalidMessageError`, before any change, if `result` does not fit `step`.
         """
         outputs = step.decode_outputs(result, self._vocab_size)
-        self._min_rerouted_batch_size = 1
+        self._has_result, self._is_resuming = True, False
         was_lost = step.state is StepState.LOST
         self._steps.finish_step(step, result)
         self._budget.record_result(step)
@@ -130,6 +131,7 @@ class Scheduler:
         if not (uses_cache and self._loader.start_load(sequence, cached_count, finish_load)):
             self._confirm_sequence(sequence, cached_count)
         self._cursors.add_sequence(sequence)
+        self._is_resuming |= sequence.output_count > 0 and not self._has_result
 
     def stop_sequence(self, sequence: Sequence) -> int:
         """Remove a running sequence, and return its assignment id."""
@@ -195,8 +197,9 @@ class Scheduler:
         first_worker_id = pipeline.worker_ids[0]
         steps = list(self._steps.get_route_steps(pipeline.route))
         messages = [self._start_step(step) for step in filter_steps(steps, StepState.READY)]
+        min_size = INITIAL_BATCH_SIZE if self._is_resuming else 1
         for _ in range(pipeline.max_step_count - len(filter_steps(steps, *SENT_STATES))):
-            if not (chunks := pipeline.take_rerouted_batch(self._min_rerouted_batch_size)):
+            if not (chunks := pipeline.take_rerouted_batch(min_size)):
                 break
             step = self._create_step(pipeline, chunks, epoch)
             self._steps.move_before_unsent_steps(step)
@@ -228,7 +231,7 @@ class Scheduler:
         sent_steps = filter_steps(steps, *SENT_STATES)
         # A row that cannot be chained waits behind every chained step.
         max_count = 1 if pipeline.penalized_count else max(round(max_share * len(sent_steps)), 1)
-        if source_count >= min(max_count, len(sent_steps)):
+        if self._is_resuming or source_count >= min(max_count, len(sent_steps)):
             return None
         step = sent_steps[source_count]
         if step.message.is_chainable and pipeline.queue_chained_rows(
