@@ -57,7 +57,7 @@ def test_next_step_is_chained_before_the_result(harness):
 
 
 def test_answers_that_resume_in_parts_are_all_sent_before_the_first_result():
-    harness = SchedulerHarness(hosts=((0, 1),), depth=4)
+    harness = SchedulerHarness(hosts=((0, 1),), depth=2)
     for first_id in (0, 4, 8):
         ids = range(first_id, first_id + 4)
         starts = [StartSequence(i, next(TAGS), create_request([i], 10), [7]) for i in ids]

@@ -34,10 +34,10 @@ logger = logging.getLogger(__name__)
 # See journal/chained-steps.md.
 LOOKAHEAD_S = 0.016
 MAX_LOOKAHEAD_SHARE = 0.4  # Of a route's steps in flight.
-# After a takeover, answers resume a few at a time. Until the first result their total is unknown,
-# and an even division of the first few would fill the pipeline with small steps. So these steps are
-# larger, and none is chained to them.
-INITIAL_BATCH_SIZE = 32
+# After a takeover, answers resume a few at a time, and their total is unknown. An even division of
+# the first few would fill the pipeline with small steps, so each part gets a step of its own.
+RESUME_DURATION_S = 0.15
+RESUME_BATCH_SIZE = 32
 
 
 class Scheduler:
@@ -72,7 +72,12 @@ class Scheduler:
         self._output_policy = output_policy
         self._vocab_size = vocab_size
         self._counters = counters
-        self._has_result = self._is_resuming = False
+        self._has_result = False
+        self._resume_ends_at = 0.0
+
+    @property
+    def _is_resuming(self) -> bool:
+        return self._clock.now < self._resume_ends_at
 
     def schedule(self, epoch: int, step_latency_s: float) -> list[SendToWorker]:
         """Fill each route with steps, and return the messages for the routes' first workers."""
@@ -94,7 +99,7 @@ class Scheduler:
         Raises `InvalidMessageError`, before any change, if `result` does not fit `step`.
         """
         outputs = step.decode_outputs(result, self._vocab_size)
-        self._has_result, self._is_resuming = True, False
+        self._has_result = True
         was_lost = step.state is StepState.LOST
         self._steps.finish_step(step, result)
         self._budget.record_result(step)
@@ -131,7 +136,8 @@ class Scheduler:
         if not (uses_cache and self._loader.start_load(sequence, cached_count, finish_load)):
             self._confirm_sequence(sequence, cached_count)
         self._cursors.add_sequence(sequence)
-        self._is_resuming |= sequence.output_count > 0 and not self._has_result
+        if sequence.output_count and not self._has_result:
+            self._resume_ends_at = self._clock.now + RESUME_DURATION_S
 
     def stop_sequence(self, sequence: Sequence) -> int:
         """Remove a running sequence, and return its assignment id."""
@@ -197,8 +203,9 @@ class Scheduler:
         first_worker_id = pipeline.worker_ids[0]
         steps = list(self._steps.get_route_steps(pipeline.route))
         messages = [self._start_step(step) for step in filter_steps(steps, StepState.READY)]
-        min_size = INITIAL_BATCH_SIZE if self._is_resuming else 1
-        for _ in range(pipeline.max_step_count - len(filter_steps(steps, *SENT_STATES))):
+        min_size = RESUME_BATCH_SIZE if self._is_resuming else 1
+        max_sent_count = pipeline.max_step_count * (2 if self._is_resuming else 1)
+        for _ in range(max_sent_count - len(filter_steps(steps, *SENT_STATES))):
             if not (chunks := pipeline.take_rerouted_batch(min_size)):
                 break
             step = self._create_step(pipeline, chunks, epoch)
@@ -231,7 +238,9 @@ class Scheduler:
         sent_steps = filter_steps(steps, *SENT_STATES)
         # A row that cannot be chained waits behind every chained step.
         max_count = 1 if pipeline.penalized_count else max(round(max_share * len(sent_steps)), 1)
-        if self._is_resuming or source_count >= min(max_count, len(sent_steps)):
+        if self._is_resuming and not self._has_result:  # Chained steps would be small too.
+            return None
+        if source_count >= min(max_count, len(sent_steps)):
             return None
         step = sent_steps[source_count]
         if step.message.is_chainable and pipeline.queue_chained_rows(
