@@ -52,6 +52,36 @@ The longest gap in the simulation of `roverlake` at full load, for five seeds. I
 | Scheduler killed | 122, 148, 138, 121, 140 |
 | Scheduler frozen | 408, 432, 438, 417, 434 |
 
+## Real processes at full contexts
+
+A kill took up to 286 ms, and a planned stop about 200, where the simulation had 110. Every frame was traced on an
+otherwise idle 32-vCPU host, where the coordinators, schedulers, log nodes and gateways share five vCPUs.
+
+| Finding | Cost | Change |
+|---|---|---|
+| The kernel frees a killed process's memory before it closes the sockets. glibc kept a freed blob for each thread, and a first leader on another host had 565 MB | About 50 ms until the election, against 30 for a later leader | `mallopt` bounds what an arena keeps |
+| The first 64 sessions were divided into steps of four rows, which filled the pipeline. The simulation loads all sessions in one event | The others waited 30 ms | Parts of 28 sessions, each in one step per lane, and up to twice the usual depth |
+| With that change, the first part's next rows were chained as seven steps of two rows | 21 ms of each device | No chaining before the first result |
+| A takeover abandons a block that was allocated ahead of the log. The next shadow could list it after its replacement, and the session continued in the block with one token of KV instead of up to 255 | Probably the gaps of 343, 370, 404 and 908 ms in 16 takeovers | Continue in the block with the most KV |
+| The stopping coordinator kept reading prompts for its shadow, and a log node's reads delay its votes | 20 to 30 ms per commit | It stops following at SIGTERM |
+| A garbage collection in the new scheduler | 5 to 8 ms, in some takeovers | `gc.freeze` at its start |
+
+The longest gaps, with the standby started about 5 s earlier and no token compared:
+
+| Version | Kill, ms | SIGTERM, ms |
+|---|---|---|
+| Before | 223, 233, 242 | 191, 214, 302 |
+| With the first two changes and the fifth, eight faults each | Median 213, worst 404 | Median 193, worst 908 |
+| Also the third and the fourth, eleven faults each, all traced | Median 226, worst 302 | Median 190, worst 237 |
+
+So the changes removed the outliers, and barely moved the medians. The doubled depth and `gc.freeze` came after
+these runs. In the two slowest kills of the last row, the last part waited for a free step, and one commit took 40 ms.
+
+**A planned stop misses 150 ms.** It consists of 45 to 50 ms since the session's previous token, 10 ms for the
+election, 35 ms for the handshakes and the log's replay, 20 to 40 ms to start 200 sequences, 40 ms for a step and 10 to
+20 ms for its commit. The first part is work that the old term has already done and the new one repeats. Saving it
+needs the adoption of steps in flight, whose rows the new scheduler does not know. That was not built.
+
 ## The goal of 200 ms for a freeze: missed
 
 A freeze costs its detection time plus 110 ms plus CPU time, so even a timeout of 0.1 s misses the goal.

@@ -30,11 +30,24 @@ The longest gap after a worker's stop, in the simulated `roverlake` with 200 ses
 
 | How its sessions move | Seeds | Gap, ms |
 |---|--:|--:|
-| One by one, after a token (the existing drain; chosen) | 12 | 101 to 163; two above 150 |
+| One by one, after a token (the existing drain; the first choice) | 12 | 101 to 163; two above 150 |
 | All at once, as after a failure | 4 | 114 to 183 |
 | One by one, with one extra step in flight | 8 | 140 to 194 |
 | One every 8 ms instead of 3 | 8 | 112 to 162 |
 | The worker is killed instead | 12 | 86 to 143 |
 
-For pairs, a drain is thus no faster than a connection reset, which was expected to be the slower one. It
-matters in a ring, where the neighbours can load their backups from disk before they must run them.
+That drain was no faster than a connection reset, and a real cluster gave 133, 149 and 154 ms against a limit
+of 150. The first sessions to move share a pipeline with one step in flight, so each waits for a whole round
+there, and then repeats the rows that no report shows yet. A second comparison, with the same four seeds in each row:
+
+| How its sessions move | Gap, ms |
+|---|--:|
+| One by one | 123, 136, 133, 190 |
+| One by one, without repeating rows | 108, 126, 108, 164 |
+| The same, with at least three steps per route | 138, 140, 122, 96 |
+| Each after its next token, without repeating rows, as in a ring (chosen) | 94, 106, 104, 104 |
+| The same, with at least four steps per route | 132, 112, 122, 109 |
+| The worker is killed instead | 91, 89, 107, 98 |
+
+The real cluster then gave 102, 100 and 95 ms. If the replica does lack a token, it rejects the step, and the row
+is repeated. A drain matters most in a ring, where the neighbours load their backups before they must run them.
