@@ -1,17 +1,55 @@
 import asyncio
 import time
 
-from splitserve.worker.execution.step_time import PreciseTimer
+import numpy as np
+import pytest
+
+from splitserve.tensor.device import Batch, DeviceError
+from splitserve.worker.execution.step_time import StepTime, StepTimeEmulator
+
+GRAPHS = ("first", "second")
+STEP_S = 0.002
 
 
-async def test_callbacks_run_in_order_and_never_early():
-    timer, calls, start = PreciseTimer(), asyncio.Queue(), time.monotonic()
-    # The many deadlines let the lead grow. The zeros must wait for the callbacks before them.
-    deadlines = [0.0 if index % 7 == 0 else start + 0.002 * index for index in range(100)]
-    for index, deadline in enumerate(deadlines):
-        timer.call_at(deadline, lambda index=index: calls.put_nowait((index, time.monotonic())))
+class SleepingDevice:
+    def run_graphs(self, graphs, batch):
+        if batch.inputs == b"invalid":
+            raise DeviceError("invalid inputs")
+        if batch.inputs == b"slow":
+            time.sleep(5 * STEP_S)
+        return batch.inputs
 
-    for expected_index, deadline in enumerate(deadlines):
-        index, called_at = await calls.get()
-        assert index == expected_index
-        assert called_at >= deadline
+
+async def run_steps(inputs):
+    """Submit all runs at once. Return each result with its time since the submission."""
+    results, start = [], time.monotonic()
+    emulator = StepTimeEmulator(
+        StepTime(0.5, 0.25, 0.25),
+        SleepingDevice(),
+        lambda result: results.append((result, time.monotonic() - start)),
+    )
+    thread_task = asyncio.create_task(emulator.run_jobs())
+    for data in inputs:
+        emulator.submit_run(GRAPHS, Batch(data, np.array([8000]), None, None, None, None, ()))
+    await emulator.wait_until_idle()
+    thread_task.cancel()
+    return results
+
+
+async def test_runs_end_in_order_one_at_a_time_and_never_early():
+    inputs = [bytes([index]) for index in range(100)]  # The many deadlines let the lead grow.
+    results = await run_steps(inputs)
+
+    assert [result.outputs for result, _ in results] == inputs
+    for run_count, (result, elapsed_s) in enumerate(results, 1):
+        assert elapsed_s >= run_count * STEP_S
+        assert result.is_overrun or result.duration_s == pytest.approx(STEP_S, rel=1e-3)
+
+
+async def test_run_after_an_overrun_takes_its_whole_step_time():
+    (slow, _), (failed, elapsed_s) = await run_steps([b"slow", b"invalid"])
+
+    assert slow.is_overrun
+    assert slow.duration_s >= 5 * STEP_S
+    assert isinstance(failed.outputs, DeviceError)
+    assert elapsed_s >= slow.duration_s + STEP_S

@@ -13,7 +13,7 @@ from splitserve.tensor.device import Batch, DeviceError
 from splitserve.worker.interface import RunResult
 
 ResultHandler = Callable[[RunResult], None]
-_Callback = Callable[[], None]  # A job on the thread returns one, for the event loop to run.
+_Callback = Callable[[], None]  # A job on the thread may return one, for the event loop to run.
 
 
 class GraphDevice(Protocol):
@@ -42,7 +42,7 @@ class DeviceThread(GraphRunner):
         self._device = device
         self._handle_result = handle_result
         self._loop = asyncio.get_running_loop()
-        self._jobs: SimpleQueue[Callable[[], _Callback] | None] = SimpleQueue()
+        self._jobs: SimpleQueue[Callable[[], _Callback | None] | None] = SimpleQueue()
         self._idle_at = 0.0
 
     async def run_jobs(self) -> None:
@@ -70,15 +70,18 @@ class DeviceThread(GraphRunner):
                 callback = job()
             except Exception as error:
                 callback = partial(failure.set_exception, error)
-            with contextlib.suppress(RuntimeError):  # The event loop closes first at shutdown.
-                self._loop.call_soon_threadsafe(callback)
+            if callback:
+                with contextlib.suppress(RuntimeError):  # The event loop closes first at shutdown.
+                    self._loop.call_soon_threadsafe(callback)
 
     def _run_graphs(self, graphs: tuple[str, ...], batch: Batch, submitted_at: float) -> _Callback:
         started_at = max(submitted_at, self._idle_at)
-        outputs: bytes | DeviceError
-        try:
-            outputs = self._device.run_graphs(graphs, batch)
-        except DeviceError as error:
-            outputs = error
+        outputs = self._compute_outputs(graphs, batch)
         self._idle_at = time.monotonic()
         return partial(self._handle_result, RunResult(outputs, self._idle_at - started_at))
+
+    def _compute_outputs(self, graphs: tuple[str, ...], batch: Batch) -> bytes | DeviceError:
+        try:
+            return self._device.run_graphs(graphs, batch)
+        except DeviceError as error:
+            return error

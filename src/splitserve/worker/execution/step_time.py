@@ -7,21 +7,18 @@ import math
 import os
 import struct
 import sys
+import threading
 import time
 import weakref
 from collections import deque
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
 
 from splitserve.errors import UserError
-from splitserve.tensor.device import Batch
-from splitserve.worker.execution.device_thread import (
-    DeviceThread,
-    GraphDevice,
-    GraphRunner,
-    ResultHandler,
-)
+from splitserve.tensor.device import Batch, DeviceError
+from splitserve.worker.execution.device_thread import DeviceThread, GraphDevice, ResultHandler
 from splitserve.worker.interface import RunResult
 
 _REFERENCE_POSITION = 8000
@@ -66,92 +63,95 @@ def parse_step_time(text: str) -> StepTime:
     )
 
 
-class _RunTiming(NamedTuple):
-    deadline: float
-    duration_s: float
-    is_overrun: bool
+@dataclass(slots=True)
+class _Run:
+    graphs: tuple[str, ...]
+    batch: Batch
+    started_at: float  # When it was submitted, or when the previous run ended if that is later.
+    deadline: float = 0.0
+    computed_at: float = 0.0
+    outputs: bytes | DeviceError = b""
+    # The end of the kernels and the deadline both try to acquire it. The later one ends the run.
+    latch: threading.Lock = field(default_factory=threading.Lock)
+    waiters: tuple[asyncio.Event, ...] = ()
 
 
-class StepTimeEmulator(GraphRunner):
-    """Wraps a device, so that each of its runs takes at least `step_time`."""
+class StepTimeEmulator(DeviceThread):
+    """Makes each run take at least `step_time`. Unless it overruns, the event loop wakes once."""
 
     def __init__(
         self, step_time: StepTime, device: GraphDevice, handle_result: ResultHandler
     ) -> None:
+        super().__init__(device, handle_result)
         self._step_time = step_time
-        self._device = device
-        self._handle_result = handle_result
-        self._thread = DeviceThread(self, self._delay_result)
-        self._timer = PreciseTimer()
-        self._submission_times: deque[float] = deque()
-        self._timings: deque[_RunTiming] = deque()
-        self._idle_at = 0.0
-
-    async def run_jobs(self) -> None:
-        await self._thread.run_jobs()
+        self._timer = PreciseTimer(self._handle_deadline)
+        self._runs: deque[_Run] = deque()  # Only the first has started.
 
     def submit_run(self, graphs: tuple[str, ...], batch: Batch) -> None:
-        self._submission_times.append(time.monotonic())
-        self._thread.submit_run(graphs, batch)
+        self._runs.append(_Run(graphs, batch, time.monotonic()))
+        if len(self._runs) == 1:
+            self._start_run(self._runs[0])
 
     async def wait_until_idle(self) -> None:
-        await self._thread.wait_until_idle()
-        idle = asyncio.Event()
-        self._timer.call_at(0.0, idle.set)
-        await idle.wait()
+        if self._runs:
+            idle = asyncio.Event()
+            self._runs[-1].waiters += (idle,)
+            await idle.wait()
 
-    def run_graphs(self, graphs: tuple[str, ...], batch: Batch) -> bytes:
-        """Run on the device thread, once the previous run's step time has passed."""
-        submitted_at = self._submission_times.popleft()
-        if (remaining_s := self._idle_at - time.monotonic()) > 0:
-            time.sleep(remaining_s)
-        started_at = deadline = max(submitted_at, self._idle_at)
-        is_overrun = False
+    def _start_run(self, run: _Run) -> None:
+        run.started_at = max(run.started_at, self._idle_at)
+        duration_s = self._step_time.compute_duration(len(run.graphs), run.batch.positions.tolist())
+        run.deadline = run.started_at + duration_s
+        self._timer.set_deadline(run.deadline)
+        self._jobs.put(partial(self._run_kernels, run))
+
+    def _run_kernels(self, run: _Run) -> Callable[[], None] | None:
+        """Run on the device thread."""
+        run.outputs = self._compute_outputs(run.graphs, run.batch)
+        run.computed_at = time.monotonic()
+        return None if run.latch.acquire(blocking=False) else self._finish_run
+
+    def _handle_deadline(self) -> None:
+        if not self._runs[0].latch.acquire(blocking=False):
+            self._finish_run()
+
+    def _finish_run(self) -> None:
+        run = self._runs[0]
+        self._idle_at = max(run.deadline, run.computed_at)
+        is_overrun = run.computed_at > run.deadline
         try:
-            outputs = self._device.run_graphs(graphs, batch)
-            deadline += self._step_time.compute_duration(len(graphs), batch.positions.tolist())
-            is_overrun = time.monotonic() > deadline
-            return outputs
+            self._handle_result(RunResult(run.outputs, self._idle_at - run.started_at, is_overrun))
         finally:
-            self._idle_at = max(deadline, time.monotonic())
-            self._timings.append(_RunTiming(deadline, self._idle_at - started_at, is_overrun))
-
-    def _delay_result(self, result: RunResult) -> None:
-        deadline, result.duration_s, result.is_overrun = self._timings.popleft()
-        self._timer.call_at(deadline, partial(self._handle_result, result))
+            for waiter in self._runs.popleft().waiters:
+                waiter.set()
+            # Started any earlier, the thread would hold the GIL while the result is being sent.
+            if self._runs:
+                self._start_run(self._runs[0])
 
 
 class PreciseTimer:
-    """Runs callbacks in order on the event loop, whose own timers round to 1 ms."""
+    """Calls `callback` at each deadline on the event loop, whose own timers round to 1 ms."""
 
-    def __init__(self) -> None:
-        self._callbacks: deque[tuple[float, Callable[[], None]]] = deque()
+    def __init__(self, callback: Callable[[], None]) -> None:
+        self._callback = callback
+        self._deadline = 0.0
         self._lead_s = 0.0
         self._descriptor = _LIBC.timerfd_create(time.CLOCK_MONOTONIC, os.O_CLOEXEC)
         asyncio.get_running_loop().add_reader(self._descriptor, self._handle_expiry)
         weakref.finalize(self, os.close, self._descriptor)
 
-    def call_at(self, deadline: float, callback: Callable[[], None]) -> None:
-        self._callbacks.append((deadline, callback))
-        if len(self._callbacks) == 1:
-            self._run_due_callbacks()
+    def set_deadline(self, deadline: float) -> None:
+        """Call it only after the callback for the previous deadline has started."""
+        self._deadline = deadline
+        expiry = divmod(math.ceil((deadline - self._lead_s) * 1e9), 10**9)
+        setting = _ITIMERSPEC.pack(0, 0, *expiry)
+        _LIBC.timerfd_settime(self._descriptor, _TFD_TIMER_ABSTIME, setting, None)
 
     def _handle_expiry(self) -> None:
         os.read(self._descriptor, 8)
-        is_late = time.monotonic() > self._callbacks[0][0]
+        is_late = time.monotonic() > self._deadline
         lead_s = self._lead_s + (is_late + _WAKE_UP_QUANTILE - 1) * _LEAD_ADJUSTMENT_S
-        self._run_due_callbacks()
         self._lead_s = min(lead_s, _MAX_LEAD_S)
-
-    def _run_due_callbacks(self) -> None:
-        try:
-            while self._callbacks and time.monotonic() >= self._callbacks[0][0] - self._lead_s:
-                deadline, callback = self._callbacks.popleft()
-                while time.monotonic() < deadline:  # A sleep would overshoot.
-                    pass
-                callback()
-        finally:
-            if self._callbacks:
-                expiry = divmod(math.ceil((self._callbacks[0][0] - self._lead_s) * 1e9), 10**9)
-                setting = _ITIMERSPEC.pack(0, 0, *expiry)
-                _LIBC.timerfd_settime(self._descriptor, _TFD_TIMER_ABSTIME, setting, None)
+        while time.monotonic() < self._deadline:  # A sleep would overshoot.
+            pass
+        self._callback()
