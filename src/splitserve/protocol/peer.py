@@ -54,11 +54,17 @@ class KvReadReply(Message):
     replied_at: float  # On the source's clock, for the reader's pacer.
 
 
+class StepMetadata(Message):
+    """A step without its inputs, which the sender is still computing."""
+
+    step: Step
+
+
 class Ping(Message):
     pass
 
 
-PeerMessage = Step | StepResult | KvAppend | KvAck | KvRead | KvReadReply | Ping
+PeerMessage = Step | StepMetadata | StepResult | KvAppend | KvAck | KvRead | KvReadReply | Ping
 ToWorker = (
     Hello
     | CheckLiveness

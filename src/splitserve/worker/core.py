@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from splitserve.protocol.ids import get_term
 from splitserve.protocol.inventory import MAX_LISTED_BLOCKS, BlockList, ListBlocks
-from splitserve.protocol.peer import PeerMessage, Ping
+from splitserve.protocol.peer import PeerMessage, Ping, StepMetadata
 from splitserve.protocol.worker.blocks import CopyBlocks, DropBlocks, FetchBlocks, Scrub
 from splitserve.protocol.worker.connection import Configure, Hello
 from splitserve.protocol.worker.layers import AssignLayers
@@ -58,6 +58,7 @@ class WorkerCore:
         self._effects: list[Effect] = []
         self._steps = StepQueue(self._effects, self.fencing, lambda: self.layers)
         self._probed_by: set[int] = set()
+        self._is_stream_scheduled = False
         self._empty_table = BlockTable(_EMPTY_LAYOUT, 1)  # Reported while there is no pool.
 
     def handle_event(self, event: Event, now: float) -> Iterator[Effect]:
@@ -67,10 +68,16 @@ class WorkerCore:
             is_forwarded = self._steps.forward_result(event, self.replica, now)
             yield from self._take_effects()  # The next hop need not wait for the work below.
             self._steps.finish_step(event, now, is_forwarded=is_forwarded)
-            self._effects.append(ScheduleEvent(StreamDue(), KV_STREAM_DELAY_S))
+            self._is_stream_scheduled = True
         else:
             self._apply_event(event, now)
         self._steps.submit_steps(self.replica, now)
+        yield from self._take_effects()  # Nor need the device.
+        if isinstance(event, RunResult):
+            self._steps.prepare_dependent_plans(self.replica)
+            self._effects.append(ScheduleEvent(StreamDue(), KV_STREAM_DELAY_S))
+        elif not self._is_stream_scheduled:  # Like KV, metadata would delay the previous step.
+            self._steps.send_metadata()
         yield from self._take_effects()
 
     def handle_hello(self, hello: Hello, *, has_coordinator: bool) -> bool:
@@ -137,10 +144,13 @@ class WorkerCore:
             case Step():
                 self._steps.add_step(event, None, now)
             case ChainedStep():
-                self._steps.add_chained_step(event, now)
-            case StreamDue() if self.replica:
+                self._steps.add_chained_step(event, self.replica, now)
+            case StreamDue():
+                self._is_stream_scheduled = False
+                self._steps.send_metadata()
                 self._steps.send_trailing_pings()
-                self.replica.streamer.send_backlog(now)
+                if self.replica:
+                    self.replica.streamer.send_backlog(now)
             case Poll():
                 self._answer_poll(event, now)
             case Tick():
@@ -155,6 +165,7 @@ class WorkerCore:
                 self.replica.handle_command(event, now)
             case PeerUnreachable(worker_id) if self.replica:
                 self.replica.handle_unreachable(worker_id)
+                self._steps.handle_unreachable()
             case Configure():
                 self._apply_configuration(event)
             case AssignLayers():
@@ -169,6 +180,8 @@ class WorkerCore:
         match message:
             case Step():
                 self._steps.add_step(message, origin, now)
+            case StepMetadata(step):
+                self._steps.add_metadata(step, origin, self.replica, now)
             case StepResult():
                 self._steps.add_source_result(message, sender.worker_id, now)
             case Ping():

@@ -2,9 +2,10 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
 from splitserve.protocol.peer import PeerMessage
@@ -24,15 +25,14 @@ class CommandError(Exception):
     """The worker refused a request and its state is unchanged."""
 
 
-class Origin(NamedTuple):
+class Origin(Struct, frozen=True):
     """The sender's stamp on a peer's frame."""
 
     incarnation: int
     epoch: int
 
 
-@dataclass(slots=True)
-class RunResult:
+class RunResult(Struct):
     outputs: bytes | DeviceError
     duration_s: float
     is_overrun: bool = False
@@ -77,38 +77,32 @@ class KvStorage(Protocol):
 # Events
 
 
-@dataclass(slots=True)
-class Tick:
+class Tick(Struct):
     """Raised every `TICK_INTERVAL_S`."""
 
 
-@dataclass(slots=True)
-class PeerFrame:
+class PeerFrame(Struct):
     message: PeerMessage
     origin: Origin
 
 
-@dataclass(slots=True)
-class PeerUnreachable:
+class PeerUnreachable(Struct):
     """A `SendToPeer` was dropped, because there is no connection."""
 
     worker_id: int
 
 
-@dataclass(slots=True)
-class MaskFinished:
+class MaskFinished(Struct):
     job: MaskJob
 
 
-@dataclass(slots=True)
-class MaskTimedOut:
+class MaskTimedOut(Struct):
     """The job is still running after `MASK_TIMEOUT_S`."""
 
     job: MaskJob
 
 
-@dataclass(slots=True)
-class StreamDue:
+class StreamDue(Struct):
     """New KV can be sent to the replicas."""
 
 
@@ -127,39 +121,33 @@ Event = (
 # Effects
 
 
-@dataclass(slots=True)
-class SendToCoordinator:
+class SendToCoordinator(Struct):
     message: WorkerEvent
 
 
-@dataclass(slots=True)
-class SendToPeer:
+class SendToPeer(Struct):
     worker_id: int
     message: PeerMessage
 
 
-@dataclass(slots=True)
-class RunGraphs:
+class RunGraphs(Struct):
     """Queue a run of one graph per layer. Each run ends, in order, with a `RunResult`."""
 
     graphs: tuple[str, ...]
     batch: Batch
 
 
-@dataclass(slots=True)
-class ComputeMask:
+class ComputeMask(Struct):
     """Start `job`, which ends with `MaskFinished`."""
 
     job: MaskJob
 
 
-@dataclass(slots=True)
-class LoadLayers:
+class LoadLayers(Struct):
     """Start to make the memory match `WorkerCore.layers`, and set the layers' residencies."""
 
 
-@dataclass(slots=True)
-class ScheduleEvent:
+class ScheduleEvent(Struct):
     event: Event
     delay_s: float
 

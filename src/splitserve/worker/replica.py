@@ -15,6 +15,7 @@ from splitserve.worker.interface import (
 )
 from splitserve.worker.kv.block_rules import count_range_tokens
 from splitserve.worker.kv.cache import KvCache
+from splitserve.worker.kv.step_plan import StepPlanner
 from splitserve.worker.replication.fetch import KvFetcher
 from splitserve.worker.replication.stream import KvStreamer
 
@@ -22,6 +23,7 @@ from splitserve.worker.replication.stream import KvStreamer
 class KvReplica:
     def __init__(self, effects: list[Effect], fencing: FencingState, cache: KvCache) -> None:
         self.cache = cache
+        self.planner = StepPlanner(cache.table)
         self.streamer = KvStreamer(effects, cache)
         self.fetcher = KvFetcher(effects, cache)
         self._effects = effects

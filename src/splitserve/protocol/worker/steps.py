@@ -70,6 +70,8 @@ class Step(Message, omit_defaults=True):
     # By index in `sampling`.
     constraints: dict[int, ConstraintDelta] = msgspec.field(default_factory=dict)
     stage_index: int = 0  # The index in `route` of the first shard that the receiver runs.
+    # If set, the sender's `StepMetadata` with this id has all fields but `inputs` and `trace`.
+    metadata_id: int = 0
 
 
 class StepResult(Message, omit_defaults=True):
@@ -129,7 +131,8 @@ class ChainedStep(Message):
 
 class RejectionCode(IntEnum):
     MISSING_KV = 0  # A retry starts from the lengths in `block_states`.
-    UNKNOWN_RECORD = 1  # The worker lacks the base of a `SamplingDelta`. A retry sends it whole.
+    # The worker lacks the base of a `SamplingDelta`, or a `StepMetadata`. A retry sends it again.
+    UNKNOWN_RECORD = 1
     QUEUE_FULL = 2
     NO_KV_POOL = 3  # The worker can run no step.
     INVALID_STEP = 4  # The cause of these two is either the worker or one of the step's rows.

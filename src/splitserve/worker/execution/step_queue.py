@@ -1,13 +1,15 @@
 """Takes each step from its arrival, through the device, to the next hop of its route."""
 
+import functools
+import itertools
 from collections import deque
 from collections.abc import Callable
-from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 from xxhash import xxh3_64_digest
 
-from splitserve.protocol.peer import Ping
+from splitserve.protocol.peer import Ping, StepMetadata
 from splitserve.protocol.worker.reports import FinishedStep
 from splitserve.protocol.worker.steps import (
     ChainedStep,
@@ -20,6 +22,7 @@ from splitserve.tensor.device import Batch, DeviceError
 from splitserve.worker.execution.chained_steps import ChainedSteps
 from splitserve.worker.execution.constraints import Constraints
 from splitserve.worker.execution.sampling_records import SamplingRecords, UnknownRecordError
+from splitserve.worker.execution.step_metadata import MAX_LEAD_S, MetadataCache
 from splitserve.worker.fencing import FencingState
 from splitserve.worker.interface import (
     Effect,
@@ -29,25 +32,26 @@ from splitserve.worker.interface import (
     SendToCoordinator,
     SendToPeer,
 )
-from splitserve.worker.kv.step_plan import StepPlan, StepRejectedError, plan_step
+from splitserve.worker.kv.step_plan import StepPlan, StepRejectedError
 from splitserve.worker.layers.assignment import LayerSet
 from splitserve.worker.replica import KvReplica
 
 MAX_WAITING_STEPS = 256
 MAX_SUBMITTED_STEPS = 2  # With the next step already checked, the device never waits for the core.
 MAX_FINISHED_STEPS = 1024
+MAX_UNPLANNED_STEPS = 4
 MIN_PING_GAP_S = 0.012  # Between two steps on a link. On a busier link, the next step is the ping.
 _NO_POOL_REASON = "the worker has no KV pool"
 
 
-class _Stage(NamedTuple):
+class _Stage(msgspec.Struct, frozen=True):
     """The consecutive shards of a route that this worker runs."""
 
     layers: range
     next_index: int  # In the route. It is the route's length for the last stage.
 
 
-class _WaitingStep(NamedTuple):
+class _WaitingStep(msgspec.Struct, frozen=True):
     step: Step
     stage: _Stage
     origin: Origin | None
@@ -55,7 +59,7 @@ class _WaitingStep(NamedTuple):
     arrived_at: float
 
 
-class _SubmittedStep(NamedTuple):
+class _SubmittedStep(msgspec.Struct):
     step: Step
     stage: _Stage
     origin: Origin | None
@@ -63,6 +67,7 @@ class _SubmittedStep(NamedTuple):
     mask_positions: dict[int, int]
     replica: KvReplica
     arrived_at: float
+    metadata_id: int | None = None  # None until the metadata is sent, and 0 if that has failed.
 
 
 class StepQueue:
@@ -77,6 +82,11 @@ class StepQueue:
         self._fencing = fencing
         self._get_layers = get_layers
         self._chained = ChainedSteps()
+        self._metadata = MetadataCache()
+        # A step id would be ambiguous: two runs of a chained step can differ in their rows.
+        self._metadata_ids = itertools.count(1)
+        # Steps without inputs that failed their check, perhaps for the KV of a submitted step.
+        self._unplanned: deque[Step] = deque(maxlen=MAX_UNPLANNED_STEPS)
         self._waiting: deque[_WaitingStep] = deque()
         self._submitted: deque[_SubmittedStep] = deque()
         self._is_head_dependent = False  # The first waiting step needs an idle device.
@@ -87,13 +97,28 @@ class StepQueue:
         self._finished: deque[tuple[FinishedStep, float]] = deque(maxlen=MAX_FINISHED_STEPS)
 
     def add_step(self, step: Step, origin: Origin | None, now: float) -> None:
+        if origin and step.metadata_id:
+            if (complete_step := self._metadata.complete_step(step, origin)) is None:
+                reason = f"metadata {step.metadata_id} is not cached"
+                self._reject_step(step, RejectionCode.UNKNOWN_RECORD, reason)
+                return
+            step = complete_step
         if not self._fencing.is_step_allowed(step, origin):
             return
         if origin or not step.is_chainable or self._chained.claim_step(step):
             self._enqueue_step(step, origin, now)
 
-    def add_chained_step(self, chained: ChainedStep, now: float) -> None:
+    def add_metadata(
+        self, step: Step, origin: Origin, replica: KvReplica | None, now: float
+    ) -> None:
+        if self._fencing.is_step_allowed(step, origin):
+            self._metadata.add_metadata(step, origin, now)
+            if not self._prepare_plan(step, replica) and self._submitted:
+                self._unplanned.append(step)
+
+    def add_chained_step(self, chained: ChainedStep, replica: KvReplica | None, now: float) -> None:
         if self._fencing.is_step_allowed(chained.step, None):
+            self._prepare_plan(chained.step, replica)
             for step in self._chained.add_chained_step(chained):
                 self._enqueue_step(step, None, now)
 
@@ -105,6 +130,27 @@ class StepQueue:
         self._sampling_records.evict_records(now)
         self.constraints.evict_constraints(now)
         self._chained.handle_tick(now)
+        self._metadata.evict_entries(now)
+
+    def send_metadata(self) -> None:
+        """Send each submitted step ahead to its next worker, without the inputs."""
+        for submitted in self._submitted:
+            step, index = submitted.step, submitted.stage.next_index
+            if index < len(step.route) and submitted.metadata_id is None:
+                metadata_id = submitted.metadata_id = next(self._metadata_ids)
+                step = replace(step, inputs=b"", stage_index=index, metadata_id=metadata_id)
+                self._effects.append(SendToPeer(step.route[index], StepMetadata(step)))
+
+    def handle_unreachable(self) -> None:
+        """Forward the submitted steps whole, because the lost message may be their metadata."""
+        for submitted in self._submitted:
+            submitted.metadata_id = 0
+
+    def prepare_dependent_plans(self, replica: KvReplica | None) -> None:
+        while self._unplanned:
+            step = self._unplanned.popleft()
+            if all(pending.step_id != step.step_id for pending in self.list_pending_steps()):
+                self._prepare_plan(step, replica)
 
     def send_trailing_pings(self) -> None:
         """Follow each step on a quiet link with a second packet.
@@ -117,6 +163,7 @@ class StepQueue:
     def drop_fenced_steps(self) -> None:
         self._chained.discard_inputs()
         self._unpinged_ids.clear()
+        self._unplanned.clear()
         is_allowed = self._fencing.is_step_allowed
         self._waiting = deque(item for item in self._waiting if is_allowed(item.step, item.origin))
 
@@ -145,7 +192,8 @@ class StepQueue:
         Call `finish_step` next.
         """
         submitted = self._submitted[0]
-        step, stage, origin, plan, _, replica, _ = submitted
+        step, stage, plan = submitted.step, submitted.stage, submitted.plan
+        replica = submitted.replica
         if isinstance(result.outputs, DeviceError):
             self._reject_step(step, RejectionCode.DEVICE_ERROR, str(result.outputs))
         elif plan.damaged_blocks:
@@ -156,7 +204,7 @@ class StepQueue:
         elif not replica.cache.table.hosted_layers.issuperset(stage.layers):
             replica.cache.discard_step(plan)
             self._reject_absent_stage(step, stage)
-        elif replica is current_replica and self._fencing.is_step_allowed(step, origin):
+        elif replica is current_replica and self._fencing.is_step_allowed(step, submitted.origin):
             self._forward_step(submitted, result.outputs, now)
             return True
         else:
@@ -165,8 +213,9 @@ class StepQueue:
 
     def finish_step(self, result: RunResult, now: float, *, is_forwarded: bool) -> None:
         """Unpin the running step's blocks. If `is_forwarded`, its KV becomes valid."""
-        step, stage, _, plan, _, replica, arrived_at = self._submitted.popleft()
-        wait_us = _to_microseconds(self._running_since - arrived_at)
+        submitted = self._submitted.popleft()
+        step, plan, replica = submitted.step, submitted.plan, submitted.replica
+        wait_us = _to_microseconds(self._running_since - submitted.arrived_at)
         self._running_since, self._is_head_dependent = now, False
         if not is_forwarded:
             replica.cache.unpin_blocks(plan)
@@ -178,7 +227,7 @@ class StepQueue:
         self.step_count += 1
         self.overrun_count += result.is_overrun
         replica.cache.unpin_blocks(plan)
-        replica.streamer.append_ranges(stage.layers, new_ranges, token_count)
+        replica.streamer.append_ranges(submitted.stage.layers, new_ranges, token_count)
 
     def list_pending_steps(self) -> list[Step]:
         submitted_steps = [submitted.step for submitted in self._submitted]
@@ -195,6 +244,12 @@ class StepQueue:
         steps = [replace(step, age_us=_to_microseconds(now - end)) for step, end in self._finished]
         self._finished.clear()
         return steps
+
+    def _prepare_plan(self, step: Step, replica: KvReplica | None) -> bool:
+        layers = self._find_stage(step).layers
+        if replica is None or not self._get_layers().is_in_memory(layers):
+            return False
+        return replica.planner.prepare_plan(step, layers)
 
     def _enqueue_step(self, step: Step, origin: Origin | None, now: float) -> None:
         if len(self._waiting) >= MAX_WAITING_STEPS:
@@ -224,11 +279,8 @@ class StepQueue:
             self._waiting.append(_WaitingStep(step, stage, origin, records, now))
 
     def _find_stage(self, step: Step) -> _Stage:
-        route, next_index = step.route, step.stage_index + 1
-        while next_index < len(route) and route[next_index] == route[step.stage_index]:
-            next_index += 1
         boundaries = self._fencing.configuration.shard_boundaries
-        return _Stage(range(boundaries[step.stage_index], boundaries[next_index]), next_index)
+        return _find_route_stage(step.route, step.stage_index, boundaries)
 
     def _is_mask_due(self, waiting: _WaitingStep) -> bool:
         deltas = waiting.step.constraints
@@ -236,13 +288,13 @@ class StepQueue:
 
     def _try_step(self, waiting: _WaitingStep, replica: KvReplica, now: float) -> bool:
         """Submit or reject a step. Return False if the outcome depends on a submitted step."""
-        step, stage, origin, sampling, arrived_at = waiting
+        step, stage, origin = waiting.step, waiting.stage, waiting.origin
         layer_set = self._get_layers()
         if not layer_set.is_in_memory(stage.layers):
             self._reject_absent_stage(step, stage)
             return True
         try:
-            plan = plan_step(replica.cache.table, step, stage.layers, sampling)
+            plan = replica.planner.take_plan(step, stage.layers, waiting.sampling)
         except StepRejectedError as error:
             if self._submitted:
                 return False
@@ -257,16 +309,16 @@ class StepQueue:
             self._running_since = now
         replica.cache.pin_blocks(plan)
         mask_positions = {}
-        if sampling and step.constraints:
+        if waiting.sampling and step.constraints:
             mask_positions = self.constraints.attach_masks(step.constraints, plan.batch)
         self._submitted.append(
-            _SubmittedStep(step, stage, origin, plan, mask_positions, replica, arrived_at)
+            _SubmittedStep(step, stage, origin, plan, mask_positions, replica, waiting.arrived_at)
         )
         self._effects.append(RunGraphs(layer_set.list_graphs(stage.layers), plan.batch))
         return True
 
     def _forward_step(self, submitted: _SubmittedStep, outputs: bytes, now: float) -> None:
-        step, stage, _, plan, mask_positions, *_ = submitted
+        step, stage, plan = submitted.step, submitted.stage, submitted.plan
         is_last_hop, trace = stage.next_index == len(step.route), step.trace
         logprobs = None
         if is_last_hop:
@@ -275,13 +327,18 @@ class StepQueue:
         if trace is not None:
             trace += hash_outputs(outputs, plan.batch, is_sampled=is_last_hop)
         if is_last_hop:
+            mask_positions = submitted.mask_positions
             result = StepResult(step.step_id, step.epoch, outputs, trace, logprobs, mask_positions)
             if step.is_chainable and outputs:
                 self._send_to_first_worker(step, replace(result, trace=None, logprobs=None), now)
             self._effects.append(SendToCoordinator(result))
             self.constraints.append_outputs(step.constraints, mask_positions, outputs)
         else:
-            forwarded = replace(step, inputs=outputs, trace=trace, stage_index=stage.next_index)
+            if submitted.metadata_id and now - submitted.arrived_at < MAX_LEAD_S:
+                forwarded = Step(step.step_id, step.epoch, (), [], b"", [], outputs, trace)
+                forwarded.metadata_id = submitted.metadata_id
+            else:
+                forwarded = replace(step, inputs=outputs, trace=trace, stage_index=stage.next_index)
             self._send_to_successor(step.route[stage.next_index], forwarded, now)
 
     def _send_to_successor(self, worker_id: int, step: Step, now: float) -> None:
@@ -312,6 +369,14 @@ class StepQueue:
             step.step_id, step.epoch, code, reason, block_states, inventory_version
         )
         self._effects.append(SendToCoordinator(rejection))
+
+
+@functools.lru_cache(maxsize=64)
+def _find_route_stage(route: tuple[int, ...], index: int, boundaries: tuple[int, ...]) -> _Stage:
+    next_index = index + 1
+    while next_index < len(route) and route[next_index] == route[index]:
+        next_index += 1
+    return _Stage(range(boundaries[index], boundaries[next_index]), next_index)
 
 
 def hash_outputs(outputs: bytes, batch: Batch, *, is_sampled: bool) -> bytes:

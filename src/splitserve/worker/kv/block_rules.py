@@ -191,6 +191,14 @@ def index_rows(
     return positions, table_indices, block_tables, write_mask, output_rows, read_blocks
 
 
+@_compile(numba.int64[::1], _VECTOR, _INT)
+def has_changed_block(changed_at: Records, indices: Indices, inventory_version: int) -> bool:
+    is_found = False
+    for block in indices:
+        is_found |= changed_at[block] > inventory_version
+    return is_found
+
+
 @_compile(_BLOCKS, _VECTOR, _INT)
 def add_pins(blocks: Records, indices: Indices, amount: int) -> None:
     for block in indices:

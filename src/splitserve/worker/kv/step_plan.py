@@ -13,6 +13,7 @@ from splitserve.worker.kv.block_rules import Failure, Indices
 from splitserve.worker.kv.blocks import BlockTable
 
 MAX_STEP_ROWS = 8192
+MAX_CACHED_PLANS = 16
 
 
 class StepRejectedError(Exception):
@@ -29,6 +30,38 @@ class StepPlan:
     new_extents: Indices  # The positions that become valid.
     read_blocks: Indices  # Every block of every segment's chain.
     damaged_blocks: list[int]  # Found while the step was submitted.
+
+
+class StepPlanner:
+    """Checks steps before their inputs arrive. A plan holds until one of its blocks changes."""
+
+    def __init__(self, table: BlockTable) -> None:
+        self._table = table
+        # By segments and layers, oldest first, each with the inventory version at its check.
+        self._plans: dict[tuple[bytes, range], tuple[StepPlan, int]] = {}
+
+    def prepare_plan(self, step: Step, layers: range) -> bool:
+        """Return False if the step fails the check so far."""
+        if step.headers:  # Their validity depends on tombstones too, which have no version.
+            return True
+        try:
+            plan = plan_step(self._table, step, layers)
+        except StepRejectedError:
+            return False
+        plan.batch.inputs = b""  # The cache has no expiry, so it must not hold token ids.
+        self._plans[step.segments, layers] = plan, self._table.inventory_version
+        if len(self._plans) > MAX_CACHED_PLANS:
+            del self._plans[next(iter(self._plans))]
+        return True
+
+    def take_plan(self, step: Step, layers: range, sampling: Sequence[bytes]) -> StepPlan:
+        """Equivalent to `plan_step`."""
+        if not step.headers and (entry := self._plans.pop((step.segments, layers), None)):
+            plan, version = entry
+            if not block_rules.has_changed_block(self._table.changed_at, plan.read_blocks, version):
+                plan.batch.inputs, plan.batch.sampling = step.inputs, sampling
+                return plan
+        return plan_step(self._table, step, layers, sampling)
 
 
 def plan_step(
