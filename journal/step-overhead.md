@@ -59,3 +59,5 @@ The end of an emulated step took two wake-ups: the device thread's, and then the
 hands its result over at once, and the loop holds it until a timerfd expires. Switched every 0.5 s under full load,
 the mean lateness of a result fell from 0.14 or 0.15 ms to 0.05. A token gained 0.1 and 0.6 ms (±0.4) in two runs.
 Like the lead, this only makes the emulation more exact.
+
+The thread [later stopped](step-metadata.md#changes) waking the loop for a result that must wait.

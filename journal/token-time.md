@@ -93,6 +93,7 @@ hyperthreads. Busy polling in the workers was dropped for that reason.
 
 - [Chained steps](chained-steps.md) later removed one of the seven messages.
 - Send a step's metadata to the next worker when the step starts, so that only activations and no check
-  remain on the path. The estimate is 1.2 ms a token, for one more message per hop.
+  remain on the path. The estimate is 1.2 ms a token, for one more message per hop. It was
+  [built later](step-metadata.md).
 - In the scheduler model, 0.6 ms of jittery overhead per message gives 25.2 tokens/s and 1.0 ms gives
   23.3. The measured overhead is about 1 ms, with no part above 0.2 ms.

@@ -44,8 +44,10 @@ def test_degraded_component_is_named_and_avoided_until_it_recovers(
     heal_gray_faults(world)
     world.wait_until(lambda: world.leader.core.get_status().state == "healthy", "degraded", 5)
     world.engine.run_for(1)
-    assert world.list_groups()[0].cursors.is_worker_used(WORKER_ID)
-    assert world.list_groups()[0].cursors.is_worker_used(WORKER_ID + 1)
+    cursors = world.list_groups()[0].cursors
+    world.wait_until(cursors.list_active_routes, "no session follows the one that ended", 0.5)
+    assert cursors.is_worker_used(WORKER_ID)
+    assert cursors.is_worker_used(WORKER_ID + 1)
 
 
 @pytest.mark.parametrize("fault", ["slow:1.5", "delay:5", "loss:5", "loss:20", "link-loss:10"])
