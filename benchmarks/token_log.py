@@ -9,6 +9,7 @@ import enum
 import gc
 import random
 import resource
+import shutil
 import signal
 import tempfile
 import time
@@ -37,7 +38,7 @@ from splitserve.tokenlog.etcd import client as etcd_client
 from splitserve.tokenlog.log import TokenLog
 from splitserve.tokenlog.store import LogStore
 from splitserve.tokenlog.store_kind import StoreKind
-from tests.tokenlog.harness import LogCluster, wait_until
+from tests.tokenlog.harness import NAMES, LogCluster, wait_until
 
 CONCURRENT_SESSION_COUNT = 200
 STEPS_PER_SECOND = 430
@@ -159,17 +160,19 @@ def list_processes(cluster: LogCluster, *names: str) -> list[psutil.Process]:
     return parents + [child for parent in parents for child in parent.children()]
 
 
-async def measure_idle_cost(cluster: LogCluster, duration_s: float) -> None:
-    def read_counters() -> list[float]:
-        node_cpu_s = sum(sum(process.cpu_times()[:2]) for process in processes)
-        written_bytes = sum(process.io_counters().write_bytes for process in processes)
-        return [node_cpu_s, time.process_time(), written_bytes]
-
+def read_counters(cluster: LogCluster) -> np.ndarray:
+    """Return the nodes' CPU time, this process's, and the bytes that the nodes have written."""
     processes = list_processes(cluster, *cluster.processes)
+    node_cpu_s = sum(sum(process.cpu_times()[:2]) for process in processes)
+    written_bytes = sum(process.io_counters().write_bytes for process in processes)
+    return np.array([node_cpu_s, time.process_time(), written_bytes])
+
+
+async def measure_idle_cost(cluster: LogCluster, duration_s: float) -> None:
     await asyncio.sleep(duration_s)  # Checkpoints and erasure continue after the last entry.
-    start_counters = read_counters()
+    start_counters = read_counters(cluster)
     await asyncio.sleep(duration_s)
-    node_share, leader_share, byte_rate = np.subtract(read_counters(), start_counters) / duration_s
+    node_share, leader_share, byte_rate = (read_counters(cluster) - start_counters) / duration_s
     print(
         f"idle: CPU {node_share:.1%} on the nodes and {leader_share:.1%} on the leader, "
         f"writes {byte_rate * 86_400 / 1e9:.2f} GB a day"
@@ -238,6 +241,36 @@ async def measure_leader_faults(
     await load
 
 
+async def install_history(cluster: LogCluster, directory: Path) -> None:
+    await cluster.wait_until_healthy()
+    cluster.kill_nodes(*NAMES)
+    for name in NAMES:
+        journal_directory = cluster.directory / name / "journal"
+        for path in journal_directory.glob("log-test.*"):
+            path.unlink()
+        shutil.copy(directory / "log-test.sqlite", journal_directory)
+        cluster.start_node(name)
+
+
+async def measure_commit_cost(cluster: LogCluster, term: MeasuredTerm, workload: Workload) -> None:
+    start_counters, start_count = read_counters(cluster), term.log.counters["log_commits"]
+    # Ends just before a checkpoint, when a takeover has the most to replay.
+    await term.measure_full_load("full load", workload, 14.8)
+    commit_count = term.log.counters["log_commits"] - start_count
+    node_s, leader_s, byte_count = (read_counters(cluster) - start_counters) / commit_count
+    print(
+        f"per commit: {byte_count / len(NAMES) / 1e3:.0f} kB and {node_s / len(NAMES) * 1e3:.2f} "
+        f"ms of CPU on each node, {leader_s * 1e3:.2f} ms on the leader with the workload"
+    )
+
+
+async def measure_index_scan(term: MeasuredTerm, workload: Workload) -> None:
+    start_time, scan = time.monotonic(), asyncio.create_task(term.log.find_absent_tags([]))
+    scan.add_done_callback(lambda _: print(f"index scan {time.monotonic() - start_time:.1f} s"))
+    while not scan.done():
+        await term.measure_full_load("during the index scan", workload, 5)
+
+
 async def run_benchmark(
     cluster: LogCluster,
     workload: Workload,
@@ -259,11 +292,11 @@ async def run_benchmark(
             )
             await print_sizes(store)
         for _ in range(run_count):
-            # Ends just before a checkpoint, when a takeover has the most to replay.
-            await term.measure_full_load("full load", workload, 14.8)
+            await measure_commit_cost(cluster, term, workload)
             term.task.cancel()
             term = await measure_takeover(store, workload, retention_s)
             gc.collect()  # Frees the previous term, which a real standby never had.
+            await measure_index_scan(term, workload)
         for _ in range(run_count):
             await measure_leader_faults(cluster, term, workload)
         await print_sizes(store)
@@ -280,6 +313,7 @@ def main(
     retention_s: float = 24 * 3600,
     run_count: int = 3,
     idle_s: float = 60,
+    history: Annotated[Path | None, typer.Option(help="From `benchmarks.log_history`.")] = None,
 ) -> None:
     gc.freeze()  # As in a coordinator.
     workload, session_count = Workload(mean_turn_count), round(hours * SESSIONS_PER_HOUR)
@@ -292,6 +326,8 @@ def main(
         tempfile.TemporaryDirectory() as directory,
         LogCluster(Path(directory), "--quota=64GiB", *flags, store_kind=store_kind) as cluster,
     ):
+        if history:
+            uvloop.run(install_history(cluster, history))
         uvloop.run(run_benchmark(cluster, workload, session_count, retention_s, run_count, idle_s))
 
 

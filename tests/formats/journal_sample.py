@@ -1,4 +1,4 @@
-"""A quorum journal database with rows, a deletion, stored entries and an accepted proposal."""
+"""A quorum journal's files with rows, a deletion, redo records and an accepted proposal."""
 
 import contextlib
 
@@ -20,13 +20,16 @@ ITEMS = [Item(b"b", b"2", 1), Item(b"c", b"", 2)]
 @contextlib.contextmanager
 def open_journal(directory):
     with contextlib.closing(LogFiles(NodeDirectory(directory), LOG_NAME)) as files:
-        yield files.open_database()
+        yield files.open_storage()
 
 
 def write_journal(directory):
-    with open_journal(directory) as database:
+    """Leave the last entry and the proposal only in the redo log, as after a crash."""
+    with contextlib.closing(LogFiles(NodeDirectory(directory), LOG_NAME)) as files:
+        storage = files.open_storage()
         for entry in ENTRIES:
-            database.apply_entry(entry)
-            database.store_entry(entry)
-        database.state = STATE
-        database.sync_changes()
+            storage.append_entry(entry)
+            storage.sync_changes()
+        storage.set_state(STATE)
+        storage.sync_changes()
+        files.open_database()

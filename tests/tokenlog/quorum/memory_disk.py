@@ -1,8 +1,43 @@
 """A `Disk` of in-memory SQLite databases that can fill up, lose writes and be rolled back."""
 
 import sqlite3
+from concurrent.futures import Future
+from typing import NamedTuple
 
 from splitserve.tokenlog.quorum.database import Database
+from splitserve.tokenlog.quorum.redo_log import RedoLog
+from splitserve.tokenlog.quorum.storage import Storage
+
+
+class DiskImage(NamedTuple):
+    rows: bytes
+    redo: bytes
+
+
+EMPTY_IMAGE = DiskImage(b"", b"")
+
+
+class DeferredCall(Future):
+    """Runs when `run` is called, or when its result is needed."""
+
+    def __init__(self, function):
+        super().__init__()
+        self._function = function
+
+    def run(self):
+        if not self.done():
+            try:
+                self.set_result(self._function())
+            except Exception as error:
+                self.set_exception(error)
+
+    def result(self):
+        self.run()
+        return super().result()
+
+    def exception(self):
+        self.run()
+        return super().exception()
 
 
 class FallibleConnection(sqlite3.Connection):
@@ -18,26 +53,38 @@ class FallibleConnection(sqlite3.Connection):
 
 
 class MemoryDisk:
-    def __init__(self, image=b""):
+    def __init__(self, image=EMPTY_IMAGE):
         self.is_full = False
         self.install_count = 0
-        self._connection = self._connect(image)
-        self._copy = None
+        self._connections = list(map(self._connect, image))
+        self._copy = self._flush = None
 
     def get_synced_image(self):
         """Return what a power loss would leave."""
-        return self._connection.synced_image
+        return DiskImage(*(connection.synced_image for connection in self._connections))
 
     def replace_image(self, image):
-        """Change the file under the open connection. Return False if that has a transaction."""
-        if self._connection.in_transaction:
+        """Change the files under the open connections. Return False if one has a transaction."""
+        if any(connection.in_transaction for connection in self._connections):
             return False
-        self._connection.deserialize(image)
-        self._connection.synced_image = image
+        for connection, content in zip(self._connections, image, strict=True):
+            if content != connection.synced_image:
+                connection.deserialize(content)
+                connection.synced_image = content
         return True
 
-    def open_database(self):
-        return Database(self._connection)
+    def submit(self, function):
+        """Act as the storage's `Executor`."""
+        self._flush = DeferredCall(function)
+        return self._flush
+
+    def complete_flush(self):
+        if self._flush:
+            self._flush.run()
+
+    def open_storage(self):
+        rows_connection, redo_connection = self._connections
+        return Storage(Database(rows_connection), RedoLog(redo_connection), self)
 
     def create_copy(self):
         self._copy = self._connect(b"")
@@ -47,9 +94,9 @@ class MemoryDisk:
         self._copy = None
 
     def install_copy(self):
-        self._connection = self._connect(self._copy.synced_image)
+        self._connections = [self._connect(self._copy.synced_image), self._connect(b"")]
         self.install_count += 1
-        return self.open_database()
+        return self.open_storage()
 
     def release_reserve(self):
         pass

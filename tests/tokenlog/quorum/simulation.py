@@ -19,7 +19,7 @@ from splitserve.tokenlog.quorum.state import Position, Term
 from splitserve.tokenlog.quorum.writer import Writer
 from splitserve.tokenlog.store import DeleteRange, Item, KeyRange, Put
 from tests.helpers import flip_bit
-from tests.tokenlog.quorum.memory_disk import MemoryDisk
+from tests.tokenlog.quorum.memory_disk import EMPTY_IMAGE, MemoryDisk
 from tests.tokenlog.quorum.model import InvariantError
 
 FAULT_DURATION_S = 10.0
@@ -75,7 +75,7 @@ class Simulation:
         self._oracle = Oracle()
         self._disks, self._replicas, self._writers, self._reads = {}, {}, {}, {}
         self._blocked_until = {}  # By (sender, receiver).
-        self._backups = {name: [b""] for name in self._names}
+        self._backups = {name: [EMPTY_IMAGE] for name in self._names}
         self._rolled_back_names = set()  # Until they vote again.
         self._damaged_names = set()  # Until their database is replaced.
 
@@ -86,14 +86,15 @@ class Simulation:
             (history, "MAX_AGE_S", self._random.choice([0.3, 2, 30])),
             (maintenance, "SCRUB_PAUSE_S", 2),
             (maintenance, "SCRUB_PAGE_INTERVAL_S", 0),
-            (maintenance, "STORED_ENTRY_AGE_S", 1),
+            (maintenance, "REDO_RETENTION_S", 1),
+            (maintenance, "MAX_FLUSH_INTERVAL_S", self._random.choice([0.1, 0.5, 1.5])),
             (blobs, "token_bytes", self._random.randbytes),
         ]
         with contextlib.ExitStack() as stack:
             for limit in limits:
                 stack.enter_context(mock.patch.object(*limit))
             for name in self._names:
-                self._start_node(name, b"", may_create=True)
+                self._start_node(name, EMPTY_IMAGE, may_create=True)
                 self._tick_node(name)
             self._schedule(0, self._tick_writers)
             self._schedule(1, self._inject_fault)
@@ -182,12 +183,16 @@ class Simulation:
     def _finish_batch(self, name):
         replica, disk = self._replicas[name], self._disks[name]
         replica.finish_batch(self._now)
+        if self._random.random() < 0.5:
+            disk.complete_flush()
         while replica.serve_next_query(self._now):
             pass
         if disk.install_count:
             self.counts["copies"] += disk.install_count
             disk.install_count = 0
-            self._damaged_names.discard(name)
+            if name in self._damaged_names:  # Damage that is found at a start loses the votes.
+                self._damaged_names.remove(name)
+                self._rolled_back_names.add(name)
             self._check_content(replica)
         if replica.is_voter:
             self._rolled_back_names.discard(name)
@@ -315,13 +320,16 @@ class Simulation:
         name = self._choose_bad_node(candidates)
         self._damaged_names.discard(name)
         self._rolled_back_names.add(name)
-        self._start_node(name, self._random.choice([b"", *self._backups[name][-3:]]))
+        self._start_node(name, self._random.choice([EMPTY_IMAGE, *self._backups[name][-3:]]))
 
     def _flip_bits(self):
         name = self._choose_bad_node()
         image = self._disks[name].get_synced_image()
+        field = "redo" if image.redo and self._random.random() < 0.3 else "rows"
+        content = getattr(image, field)
         for _ in range(self._random.choice([1, 8])):
-            image = flip_bit(image, self._random.randrange(8 * len(image)))
+            content = flip_bit(content, self._random.randrange(8 * len(content)))
+        image = image._replace(**{field: content})
         self._damaged_names.add(name)
         if not self._disks[name].replace_image(image):
             self._start_node(name, image)
@@ -331,7 +339,9 @@ class Simulation:
         name, key = self._choose_bad_node(), self._random.choice(KEYS[-6:])
         if name not in self._damaged_names and not self._disks[name].is_full:
             self._damaged_names.add(name)
-            database = self._replicas[name]._database
+            storage = self._replicas[name]._storage
+            storage.flush_rows()
+            database = storage.database
             table = rows.RowTable(database.connection, 0)
             table.replace_range(key, key + b"\0", [Item(key, b"outdated", 1)])
             database.sync_changes()
@@ -372,7 +382,9 @@ class Simulation:
 
     def _check_content(self, replica):
         expected = self._oracle.get_items(replica.state.applied.revision)
-        require(list(replica._database.rows.scan_items(b"", None)) == expected, "rows are wrong")
+        replica._storage.flush_rows()
+        items = list(replica._storage.database.rows.scan_items(b"", None))
+        require(items == expected, "rows are wrong")
 
     def _check_convergence(self):
         """Without faults, a new leader commits, and every node ends with the same content."""

@@ -22,6 +22,7 @@ from splitserve.tokenlog.quorum import (
 from splitserve.tokenlog.quorum.config import StartMode
 from splitserve.tokenlog.quorum.database import Database
 from splitserve.tokenlog.quorum.liveness import LeaderMonitor
+from splitserve.tokenlog.quorum.redo_log import RedoLog
 from splitserve.tokenlog.quorum.server import run_log_node
 from splitserve.tokenlog.quorum.state import Term
 from splitserve.tokenlog.store import Put
@@ -48,15 +49,20 @@ def disable_resends(monkeypatch):
     monkeypatch.setattr(transport, "MAX_UNSENT_BYTES", BACKLOG_BYTES)
 
 
-def intercept_syncs(monkeypatch, directory, callback):
-    commit_state = Database._commit_state
+def intercept_syncs(monkeypatch, directory, callback, includes_redo_log=True):
+    def intercept_method(owner_type, name):
+        method = getattr(owner_type, name)
 
-    def commit_intercepted_state(database):
-        if str(directory) in database.connection.execute("PRAGMA database_list").fetchone()[2]:
-            callback()
-        commit_state(database)
+        def run_intercepted_method(owner, *arguments):
+            if str(directory) in owner.connection.execute("PRAGMA database_list").fetchone()[2]:
+                callback()
+            method(owner, *arguments)
 
-    monkeypatch.setattr(Database, "_commit_state", commit_intercepted_state)
+        monkeypatch.setattr(owner_type, name, run_intercepted_method)
+
+    intercept_method(Database, "_commit_state")
+    if includes_redo_log:
+        intercept_method(RedoLog, "append_record")
 
 
 async def run_terms(store):
@@ -99,6 +105,26 @@ async def test_hung_disk_delays_nothing(cluster, store, disable_resends, monkeyp
     await cluster.wait_for_revision(revision)
 
 
+async def test_hung_flush_delays_no_commit_of_a_bare_quorum(cluster, store, monkeypatch):
+    is_flushing, is_released = threading.Event(), threading.Event()
+    await cluster.stop_nodes("log-1")
+    writer = await store.start_term("a")
+
+    def block_flush():
+        is_flushing.set()
+        is_released.wait()
+
+    intercept_syncs(monkeypatch, cluster.directories["log-0"], block_flush, includes_redo_log=False)
+    try:
+        await writer.commit_transaction([Put(b"key", b"")])
+        await wait_until(is_flushing.is_set)
+        for index in range(20):
+            await writer.commit_transaction([Put(b"key", b"%d" % index)])
+    finally:
+        is_released.set()
+    assert await read_all(store, writer.revision) == {b"key": b"19"}
+
+
 async def test_full_disk_delays_nothing(cluster, store, disable_resends):
     def fail_write():
         raise OSError("No space left on device")
@@ -127,7 +153,7 @@ async def test_scrub_repairs_an_idle_node(tmp_path, monkeypatch, caplog):
         store, path = await cluster.connect_client(), cluster.get_database_path("log-0")
         writer = await store.start_term("a")
         await writer.commit_transaction([Put(b"key", bytes(VALUE_SIZE))])
-        await wait_until(lambda: path.stat().st_size > 2 * VALUE_SIZE)
+        await wait_until(lambda: path.stat().st_size > VALUE_SIZE)
         await wait_until(lambda: not path.with_name(f"{path.name}-wal").stat().st_size)
         with path.open("r+b") as file:
             for offset in range(100_000, path.stat().st_size, 100_000):

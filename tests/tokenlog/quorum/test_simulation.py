@@ -11,6 +11,7 @@ from splitserve.tokenlog.quorum.reads import _read_page, find_confirmed_page
 from splitserve.tokenlog.quorum.recovery import Recovery, merge_target
 from splitserve.tokenlog.quorum.replica import Replica
 from splitserve.tokenlog.quorum.rows import RowTable
+from splitserve.tokenlog.quorum.storage import Storage
 from splitserve.tokenlog.quorum.writer import Writer
 from tests.tokenlog.quorum.model import InvariantError
 from tests.tokenlog.quorum.simulation import Simulation
@@ -20,7 +21,7 @@ MUTATIONS = {
     "promises only rise": (Replica.handle_message, "max(self.state.promised, ", "("),
     "fencing": (Replica._vote_on_pending_accept, "proposal.term >= self.state.promised", "True"),
     "no gaps": (Replica._vote_on_pending_accept, "return  # A vote", "pass  # A vote"),
-    "sync before voting": (Replica.finish_batch, "self._database.sync_changes()", "pass"),
+    "sync before voting": (Replica.finish_batch, "self._storage.sync_changes()", "pass"),
     "no vote after a failed write": (
         Replica._handle_storage_errors,
         "self._unsynced_replies.clear()",
@@ -60,6 +61,13 @@ MUTATIONS = {
     "snapshot reads": (_read_page, "if item.key not in undo", ""),
     "verified copies": (CatchUp.add_rows, "copy.rows.digest != response.digest", "False"),
     "scrubbed digest": (RowTable.scrub_page, "actual_digest != self.digest", "False"),
+    "replay of the redo log": (Storage._replay_records, "record_id >= index.replay_id", "False"),
+    "replay of votes during a flush": (
+        Storage.start_flush,
+        "self._redo_log.next_id",
+        "database.redo_index.end_segment * SEGMENT_ID_COUNT",
+    ),
+    "no reads during a flush": (Replica._update_rows, "self._storage.has_current_rows", "True"),
 }
 # The search for a failure starts at these seeds, only to save time. Each test prints its seed.
 FIRST_SEEDS = {

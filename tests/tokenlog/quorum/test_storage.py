@@ -3,14 +3,17 @@
 import contextlib
 import random
 import re
+import statistics
+import time
 from collections import Counter
 
+import psutil
 import pytest
 
 from splitserve.tokenlog.catalog import Catalog
 from splitserve.tokenlog.keys import KeySpace
-from splitserve.tokenlog.quorum import blobs
-from splitserve.tokenlog.quorum.directory import PAGE_SIZE, LogFiles, NodeDirectory
+from splitserve.tokenlog.quorum import blobs, directory
+from splitserve.tokenlog.quorum.directory import PAGE_SIZE, REDO_PAGE_SIZE, LogFiles, NodeDirectory
 from splitserve.tokenlog.quorum.integrity import DamageError, classify_errors
 from splitserve.tokenlog.quorum.maintenance import Maintenance
 from splitserve.tokenlog.quorum.state import Entry, Proposal, Term
@@ -25,53 +28,65 @@ KEYS = [b"/splitserve/test/session/%016x/header" % index for index in range(120)
 
 
 @pytest.fixture
-def files(tmp_path):
+def files(tmp_path, monkeypatch):
+    for name in ("_DATABASE_PRAGMAS", "_REDO_PRAGMAS"):  # Syncs would only slow the tests down.
+        monkeypatch.setattr(directory, name, getattr(directory, name) + "PRAGMA synchronous = OFF;")
+    monkeypatch.setattr(LogFiles, "_sync_directory", lambda _: None)
     with contextlib.closing(LogFiles(NodeDirectory(tmp_path), "test")) as files:
         yield files
 
 
-def commit_operations(database, operations):
-    entry = Entry(Term(1, 1), database.state.applied, tuple(operations))
-    database.update_state(accepted=Proposal(entry.term, entry))
-    database.sync_changes()
-    database.apply_entry(entry)
-    database.store_entry(entry)
+def commit_operations(storage, operations):
+    entry = Entry(Term(1, 1), storage.state.applied, tuple(operations))
+    storage.update_state(accepted=Proposal(entry.term, entry))
+    storage.sync_changes()
+    storage.append_entry(entry)
+    wait_for_rows(storage)
+
+
+def wait_for_rows(storage):
+    while not storage.has_current_rows:
+        storage.update_rows()
+        time.sleep(0)
+    return storage.database
 
 
 def read_key(database, key):
     return [item.value for item in database.rows.scan_items(key, key + b"\0")]
 
 
-@pytest.mark.parametrize("suffix", ["", "-wal"])
+@pytest.mark.parametrize("suffix", [".sqlite", ".sqlite-wal", ".redo", ".redo-wal"])
 def test_flipped_bit_is_detected_or_changes_no_read(files, suffix):
-    """A flip in the WAL can leave an earlier revision, which recovery treats as an old disk."""
-    generator, database, contents = random.Random(0), files.open_database(), [{}]
+    """A flip can leave an earlier revision, which recovery treats as an old disk."""
+    generator, storage, contents = random.Random(0), files.open_storage(), [{}]
+    is_redo, is_wal = "redo" in suffix, "wal" in suffix
     for revision in range(1, 9):
         puts = [Put(key, generator.randbytes(30)) for key in generator.sample(KEYS, 20)]
-        commit_operations(database, puts)
+        commit_operations(storage, puts)
         contents.append(contents[-1] | {put.key: [put.value] for put in puts})
-        if revision == 6:
-            database.truncate_wal()
-    database.sync_changes()
-    if not suffix:
-        database.truncate_wal()
+        if not is_redo:
+            storage.flush_rows()
+            if revision == 6:
+                storage.database.truncate_wal()
+    storage.sync_changes()
+    if not is_wal:
+        files.open_database()  # Closing a connection checkpoints its WAL.
     images = {path: path.read_bytes() for path in files.path.parent.iterdir()}
-    target, outcomes = files.path.with_name(files.path.name + suffix), Counter()
-    size = len(images[target])
-    starts = range(32, size, PAGE_SIZE + 24) if suffix else range(0, size, PAGE_SIZE)
+    target, outcomes = files.path.with_suffix(suffix), Counter()
+    size, page_size = len(images[target]), REDO_PAGE_SIZE if is_redo else PAGE_SIZE
+    starts = range(32, size, page_size + 24) if is_wal else range(0, size, page_size)
     headers = [*range(112), *(start + generator.randrange(24) for start in list(starts) * 4)]
-    for offset in headers + generator.sample(range(size), 300):
+    for offset in headers + generator.sample(range(size), 400):
         files.close()
         bit_index = 8 * offset + generator.randrange(8)
         for path, image in images.items():
             path.write_bytes(flip_bit(image, bit_index) if path == target else image)
         try:
             with classify_errors():
-                database = files.open_database()
+                database = wait_for_rows(files.open_storage())
                 expected = contents[database.state.applied.revision]
                 for key in KEYS:
                     assert read_key(database, key) == expected.get(key, []), bit_index
-                database.read_entries()
                 assert database.rows.scrub_page()
             outcomes["harmless" if expected is contents[-1] else "detected"] += 1
         except DamageError:
@@ -89,8 +104,9 @@ def test_flipped_bit_is_detected_or_changes_no_read(files, suffix):
     ],
 )
 def test_lost_row_is_not_read_as_absent(files, key, statement):
-    database = files.open_database()
-    commit_operations(database, [Put(key, b"value") for key in KEYS])
+    storage = files.open_storage()
+    database = storage.database
+    commit_operations(storage, [Put(key, b"value") for key in KEYS])
     database.connection.execute(statement, (key,))
     with pytest.raises(DamageError):
         read_key(database, key)
@@ -100,7 +116,7 @@ def test_lost_row_is_not_read_as_absent(files, key, statement):
 
 def test_deleted_values_and_their_cipher_keys_leave_all_files_within_a_minute(files, monkeypatch):
     """The workload makes SQLite move many rows between pages, which leaves copies of them."""
-    generator, database, content = random.Random(0), files.open_database(), {}
+    generator, storage, content = random.Random(0), files.open_storage(), {}
     monkeypatch.setattr(blobs, "token_bytes", lambda _: b"[%014d]" % generator.randrange(10**14))
     maintenance = Maintenance(generator)
     for second in range(150):
@@ -113,29 +129,49 @@ def test_deleted_values_and_their_cipher_keys_leave_all_files_within_a_minute(fi
             else:
                 content.pop(key, None)
                 operations.append(DeleteRange(key, key + b"\0"))
-        commit_operations(database, operations)
-        maintenance.run_due_tasks(database, second)
+        commit_operations(storage, operations)
+        maintenance.run_due_tasks(storage, second)
+        database = wait_for_rows(storage)
     for second in range(150, 190):
-        maintenance.run_due_tasks(database, second)
+        maintenance.run_due_tasks(storage, second)
+        database = wait_for_rows(storage)
 
     stored = b"".join(path.read_bytes() for path in files.path.parent.iterdir())
     assert not re.findall(rb"<\d{6}>", stored)
-    assert len(re.findall(rb"\[\d{14}\]", stored)) == len(content)
+    assert len(re.findall(rb"\[\d{14}\]", stored)) == len(content) + 1  # And the next segment's.
+    assert not files.open_storage().take_recovered_entries()
+    database = files.open_database()
     assert {item.key: item.value[:8] for item in database.rows.scan_items(b"", None)} == content
 
 
 @pytest.mark.parametrize("prompt_length", [10, 700, 8000])
 def test_measured_usage_of_a_burst_leaves_space_for_another_tenant(files, prompt_length):
     """A tenant fills its share by the ledger's estimate, before the measurement arrives."""
-    database, catalog = files.open_database(), Catalog(3600)
-    empty_bytes, _ = database.measure_space()
+    storage, catalog = files.open_storage(), Catalog(3600)
+    empty_bytes, _ = storage.database.measure_space()
     writer = LogWriter(KeySpace("test"), LeaderRecord("id", "node", 0, 1, 0), catalog)
     writer.finish_recovery()
     writer.enqueue_entries([create_entry(tag, prompt_length) for tag in range(100)])
     while (batch := writer.build_batch(0, lambda _: True)).operations:
-        commit_operations(database, batch.operations)
+        commit_operations(storage, batch.operations)
         writer.complete_batch(batch)
-    used_bytes, _ = database.measure_space()
+    used_bytes, _ = storage.database.measure_space()
     estimated_bytes = catalog.space.get_used_bytes(StoreUsage(0, 1))
     free_bytes = estimated_bytes / MAX_TENANT_TO_FREE_RATIO
     assert estimated_bytes / 2 < used_bytes - empty_bytes < estimated_bytes + free_bytes / 2
+
+
+def test_vote_writes_little_more_than_its_entry_and_no_file_grows(files):
+    """A file that grows makes its sync wait for the file system's journal."""
+    generator, storage, process = random.Random(0), files.open_storage(), psutil.Process()
+    maintenance, written_bytes, sizes = Maintenance(generator), [], []
+    for now in range(0, 100, 10):
+        for _ in range(100):
+            start_count = process.io_counters().write_chars
+            commit_operations(storage, [Put(key, bytes(200)) for key in generator.sample(KEYS, 6)])
+            written_bytes.append(process.io_counters().write_chars - start_count)
+        maintenance.run_due_tasks(storage, now)
+        wait_for_rows(storage)
+        sizes.append(sum(path.stat().st_size for path in files.path.parent.glob("*.redo*")))
+    assert statistics.median(written_bytes) < 2 * PAGE_SIZE
+    assert sizes[-1] < 1.02 * sizes[5]

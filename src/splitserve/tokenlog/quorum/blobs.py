@@ -22,13 +22,17 @@ _ERASED_KEY = bytes(16)
 _NONCE = bytes(12)  # A key encrypts only one message.
 
 
+def generate_cipher_key() -> bytes:
+    return token_bytes(len(_ERASED_KEY))
+
+
 class BlobTable:
     def __init__(self, connection: sqlite3.Connection) -> None:
         self._execute = connection.execute
 
     def insert_blob(self, content: bytes) -> int:
         """Return the blob's id."""
-        key = token_bytes(len(_ERASED_KEY))
+        key = generate_cipher_key()
         (blob_id,) = self._execute("SELECT min(id) FROM free_ids").fetchone()
         if blob_id is None:
             blob_id = self._execute("INSERT INTO cipher_keys VALUES (NULL, ?)", (key,)).lastrowid

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from splitserve.tokenlog.quorum.database import Database, Disk
+from splitserve.tokenlog.quorum.database import Database
 from splitserve.tokenlog.quorum.history import History
 from splitserve.tokenlog.quorum.integrity import (
     DamageError,
@@ -13,6 +13,7 @@ from splitserve.tokenlog.quorum.integrity import (
 from splitserve.tokenlog.quorum.messages import Entries, FetchEntries, FetchRows, Rows, SendFunction
 from splitserve.tokenlog.quorum.rows import FIRST_KEY
 from splitserve.tokenlog.quorum.state import DurableState, Entry, Position
+from splitserve.tokenlog.quorum.storage import Disk
 
 FETCH_TIMEOUT_S = 0.2
 COPY_RETRY_DELAY_S = 2.0
@@ -21,14 +22,16 @@ COPY_PROGRESS_TIMEOUT_S = 10.0
 VERIFIED_PAGES_PER_FETCH = 8
 
 
-def serve_entries(request: FetchEntries, database: Database, history: History) -> Entries | None:
-    if request.after.revision >= database.state.applied.revision:
+def serve_entries(request: FetchEntries, state: DurableState, history: History) -> Entries | None:
+    if request.after.revision >= state.applied.revision:
         return None
-    return Entries(request.after, database.state.log_id, _get_successors(request.after, history))
+    return Entries(request.after, state.log_id, _get_successors(request.after, history))
 
 
-def serve_rows(request: FetchRows, database: Database, history: History) -> Rows | None:
-    state = msgspec.structs.replace(database.state, accepted=None)
+def serve_rows(
+    request: FetchRows, database: Database, state: DurableState, history: History
+) -> Rows | None:
+    state = msgspec.structs.replace(state, accepted=None)
     entries: list[Entry] = []
     if request.after is not None and request.after != state.applied:
         entries = _get_successors(request.after, history)
@@ -110,12 +113,13 @@ class CatchUp:
             if start_key:
                 copy.rows.replace_range(start_key, None, response.items)
             # The node keeps its own votes. Only the committed data is the peer's.
-            copy.state = msgspec.structs.replace(
+            merged_state = msgspec.structs.replace(
                 state,
                 promised=own_state.promised,
                 accepted=own_state.accepted if state.applied == own_state.applied else None,
                 is_initialized=own_state.is_initialized,
             )
+            copy.set_state(merged_state)
         copy.sync_changes()
         if state and start_key is None and state.applied.revision >= own_state.applied.revision:
             if copy.rows.digest != response.digest:

@@ -9,6 +9,7 @@ import secrets
 import shutil
 import sqlite3
 from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import filelock
@@ -21,7 +22,9 @@ from splitserve.tokenlog.quorum.integrity import (
     DiskError,
     classify_errors,
 )
-from splitserve.tokenlog.quorum.state import DurableState, Position, Term
+from splitserve.tokenlog.quorum.redo_log import RedoLog
+from splitserve.tokenlog.quorum.state import DurableState, Entry, Position, Term
+from splitserve.tokenlog.quorum.storage import Storage
 from splitserve.tokenlog.store import Item
 
 logger = logging.getLogger(__name__)
@@ -30,10 +33,33 @@ logger = logging.getLogger(__name__)
 NODE_LOG_NAME = ""
 RESERVE_BYTES = 32 * 2**20  # A deletion needs space in the WAL before it frees any.
 PAGE_SIZE = 4096  # Smaller pages save few writes in a large log. See journal/quorum-journal.md.
+REDO_PAGE_SIZE = 1024  # A commit writes whole pages, and about three besides its record.
 IMPORT_BATCH_SIZE = 4096
 # --force-new-cluster skips more revisions and terms than any other directory can have used.
 FORCED_REVISION_STEP = 2**40
 FORCED_TERM_STEP = 2**32
+
+_COMMON_PRAGMAS = """
+PRAGMA locking_mode = EXCLUSIVE;  -- Keeps the WAL's index in memory, not in a file.
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = FULL;
+PRAGMA fullfsync = ON;
+PRAGMA cell_size_check = ON;
+PRAGMA temp_store = MEMORY;
+"""
+_DATABASE_PRAGMAS = f"""
+PRAGMA page_size = {PAGE_SIZE};
+{_COMMON_PRAGMAS}
+PRAGMA secure_delete = ON;
+PRAGMA cache_size = -2048;  -- KiB. The operating system caches the file too.
+PRAGMA cache_spill = OFF;  -- Only a flush writes.
+"""
+_REDO_PRAGMAS = f"""
+PRAGMA page_size = {REDO_PAGE_SIZE};
+{_COMMON_PRAGMAS}
+PRAGMA secure_delete = OFF;
+PRAGMA cache_size = -256;
+"""
 
 
 class NodeDirectory:
@@ -63,8 +89,7 @@ class NodeDirectory:
         """Create the reserve if it fits twice. Return the free bytes that logs may use."""
         free_bytes = shutil.disk_usage(self.path).free
         if not self._reserve_path.exists() and free_bytes >= 2 * RESERVE_BYTES:
-            # A compressing file system would allocate nothing for zeros.
-            self._reserve_path.write_bytes(random.randbytes(2**20) * (RESERVE_BYTES // 2**20))
+            _allocate_file(self._reserve_path, RESERVE_BYTES)
         return max(free_bytes - 2 * RESERVE_BYTES, 0)
 
     def release_reserve(self) -> None:
@@ -73,76 +98,91 @@ class NodeDirectory:
 
 
 class LogFiles:
-    """The `Disk` of one log. Only the thread that opens a database may use or close it."""
+    """The `Disk` of one log. Only one thread may use it."""
 
     def __init__(self, directory: NodeDirectory, log_name: str) -> None:
         stem = "node" if log_name == NODE_LOG_NAME else f"log-{log_name}"
         self.path = directory.path / f"{stem}.sqlite"
         self._copy_path = directory.path / f"{stem}.copy"
+        self._redo_path = directory.path / f"{stem}.redo"
         self._directory = directory
+        self._storage: Storage | None = None
+        self._executor: ThreadPoolExecutor | None = None
         self._connections: dict[Path, sqlite3.Connection] = {}
 
-    def open_database(self) -> Database:
+    def open_storage(self) -> Storage:
         self.delete_copy()
         try:
             with classify_errors():
-                return self._open_file(self.path)
+                return self._open_storage()
         except DiskError:
-            self.close()
             self.release_reserve()
-            return self._open_file(self.path)
+            return self._open_storage()
+
+    def open_database(self) -> Database:
+        """Open the rows alone, as of their last flush."""
+        self._close_connections()
+        return Database(self._open_file(self.path, _DATABASE_PRAGMAS))
 
     def create_copy(self) -> Database:
         self._delete_copy_files()
-        return self._open_file(self._copy_path)
+        return Database(self._open_file(self._copy_path, _DATABASE_PRAGMAS))
 
     def delete_copy(self) -> None:
         with contextlib.suppress(OSError):  # `create_copy` reports it.
             self._delete_copy_files()
 
-    def install_copy(self) -> Database:
+    def install_copy(self) -> Storage:
         self._connections[self._copy_path].execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
-        self.close()
+        self._close_connections()
         _get_wal_path(self.path).unlink(missing_ok=True)
         self._sync_directory()  # The old WAL must never be replayed into the copy.
         self._copy_path.replace(self.path)
         self._sync_directory()
-        return self.open_database()
+        self.delete_redo_log()
+        return self.open_storage()
+
+    def delete_redo_log(self) -> None:
+        self._close_connections()
+        _delete_database_files(self._redo_path)
 
     def release_reserve(self) -> None:
         self._directory.release_reserve()
 
     def close(self) -> None:
+        """Leave the whole log in `path`, unless an error keeps a part in the redo log."""
+        if self._storage and not self._storage.is_flushed:
+            with contextlib.suppress(DamageError, DiskError), classify_errors():
+                self._storage.flush_rows()
+        self._close_connections()
+
+    def _open_storage(self) -> Storage:
+        database = self.open_database()
+        redo_log = RedoLog(self._open_file(self._redo_path, _REDO_PRAGMAS))
+        self._sync_directory()
+        self._executor = ThreadPoolExecutor(1, "flush")
+        self._storage = Storage(database, redo_log, self._executor)
+        return self._storage
+
+    def _open_file(self, path: Path, pragmas: str) -> sqlite3.Connection:
+        path.touch(mode=0o600)
+        connection = self._connections[path] = sqlite3.connect(path, check_same_thread=False)
+        connection.executescript(pragmas)
+        # All nodes write the same pages, and must not pause for a checkpoint together.
+        connection.executescript(f"PRAGMA wal_autocheckpoint = {random.randrange(500, 1000)}")
+        return connection
+
+    def _close_connections(self) -> None:
+        if self._executor:
+            self._executor.shutdown()
+        self._storage = self._executor = None
         while self._connections:
             self._connections.popitem()[1].close()
-
-    def _open_file(self, path: Path) -> Database:
-        path.touch(mode=0o600)
-        connection = self._connections[path] = sqlite3.connect(path)
-        connection.executescript(
-            f"""
-            PRAGMA page_size = {PAGE_SIZE};
-            PRAGMA locking_mode = EXCLUSIVE;  -- Keeps the WAL's index in memory, not in a file.
-            PRAGMA journal_mode = WAL;
-            PRAGMA synchronous = FULL;
-            PRAGMA fullfsync = ON;
-            PRAGMA secure_delete = ON;
-            PRAGMA cell_size_check = ON;
-            PRAGMA temp_store = MEMORY;
-            PRAGMA cache_size = -2048;  -- KiB. The operating system caches the file too.
-            -- All nodes write the same pages, and must not pause for a checkpoint together.
-            PRAGMA wal_autocheckpoint = {random.randrange(500, 1000)};
-            """
-        )
-        database = Database(connection)
-        self._sync_directory()
-        return database
 
     def _delete_copy_files(self) -> None:
         if connection := self._connections.pop(self._copy_path, None):
             connection.close()
-        _get_wal_path(self._copy_path).unlink(missing_ok=True)
-        self._copy_path.unlink(missing_ok=True)
+        _delete_database_files(self._copy_path)
 
     def _sync_directory(self) -> None:
         descriptor = os.open(self._directory.path, os.O_RDONLY)
@@ -165,7 +205,8 @@ def import_log(directory: Path, log_name: str, items: Iterable[tuple[bytes, byte
         numbered = (Item(key, value, index) for index, (key, value) in enumerate(items, 1))
         copy = _build_copy(files, numbered)
         term, revision = Term(1, copy.rows.digest | 1), FORCED_REVISION_STEP
-        copy.state = DurableState(term, Position(revision, term), None, True, term.nonce, revision)
+        applied = Position(revision, term)
+        copy.set_state(DurableState(term, applied, None, True, term.nonce, revision))
         _install_verified_copy(files, copy)
 
 
@@ -176,18 +217,39 @@ def has_data(directory: Path) -> bool:
 def force_new_history(directory: NodeDirectory, log_name: str) -> None:
     """Make this directory's data the newest, so that the other nodes replace theirs with it."""
     with _open_offline(directory, log_name) as files:
-        database = files.open_database()
+        database, state, entries = _read_intact_state(files)
         try:
             _verify_rows(database)
         except DamageError as error:
             logger.error("%s is damaged (%s); keeping its intact records", files.path, error)
-            copy = _build_copy(files, database.rows.salvage_items())
-            copy.state = database.state
-            database = _install_verified_copy(files, copy)
-        if database.state.accepted:  # It may have been acknowledged.
-            database.apply_entry(database.state.accepted.entry)
-        database.state = _start_new_history(database.state)
-        database.sync_changes()
+            database, is_copy = _build_copy(files, database.rows.salvage_items()), True
+        else:
+            is_copy = False
+        if state.accepted:  # It may have been acknowledged.
+            entries.append(state.accepted.entry)
+            state = state.advance_position(state.accepted.entry)
+        for entry in entries:
+            database.apply_entry(entry)
+        database.set_state(_start_new_history(state))
+        if is_copy:
+            _install_verified_copy(files, database)
+        else:
+            database.sync_changes()
+            files.delete_redo_log()
+
+
+def _read_intact_state(files: LogFiles) -> tuple[Database, DurableState, list[Entry]]:
+    """Return the rows, the last state, and the entries between the two."""
+    try:
+        with classify_errors():
+            storage = files.open_storage()
+    except DamageError as error:
+        database = files.open_database()
+        logger.error("the redo log of %s is damaged (%s); discarding it", files.path, error)
+        return database, database.state, []
+    revision = storage.database.state.applied.revision
+    entries = [e for e in storage.take_recovered_entries() if e.position.revision > revision]
+    return storage.database, storage.state, entries
 
 
 @contextlib.contextmanager
@@ -224,15 +286,30 @@ def _build_copy(files: LogFiles, items: Iterator[Item]) -> Database:
     return copy
 
 
-def _install_verified_copy(files: LogFiles, copy: Database) -> Database:
+def _install_verified_copy(files: LogFiles, copy: Database) -> None:
     copy.sync_changes()
     _verify_rows(copy)
-    return files.install_copy()
+    files.install_copy()
 
 
 def _verify_rows(database: Database) -> None:
     while not database.rows.scrub_page():
         pass
+
+
+def _allocate_file(path: Path, byte_count: int) -> None:
+    """Write the bytes only if necessary, because that delays all syncs on the disk."""
+    with path.open("wb") as file:
+        with contextlib.suppress(AttributeError, OSError):
+            os.posix_fallocate(file.fileno(), 0, byte_count)
+        if os.fstat(file.fileno()).st_blocks * 512 < byte_count:
+            # A compressing file system would allocate nothing for zeros.
+            file.write(random.randbytes(2**20) * (byte_count // 2**20))
+
+
+def _delete_database_files(path: Path) -> None:
+    path.unlink(missing_ok=True)  # SQLite discards the WAL of an empty database.
+    _get_wal_path(path).unlink(missing_ok=True)
 
 
 def _get_wal_path(path: Path) -> Path:

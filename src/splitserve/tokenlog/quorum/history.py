@@ -7,11 +7,7 @@ import msgspec
 
 from splitserve.tokenlog.quorum.database import UndoRecord
 from splitserve.tokenlog.quorum.rows import PAGE_BYTE_COUNT
-from splitserve.tokenlog.quorum.state import (
-    Entry,
-    Position,
-    estimate_size,
-)
+from splitserve.tokenlog.quorum.state import Entry, estimate_size
 
 # A peer that was away for longer, such as for more than a reboot, must copy the whole log.
 MAX_AGE_S = 900.0
@@ -39,26 +35,19 @@ class History:
         self._start_revision = 0
         self._byte_count = 0
 
-    def restore_entries(self, entries: list[Entry], applied: Position, now: float) -> None:
-        """Add the stored `entries` that lead to `applied` without a gap."""
-        by_position = {entry.position: entry for entry in entries}
-        chain = []
-        while entry := by_position.get(applied):
-            chain.append(entry)
-            applied = entry.previous
-        for entry in reversed(chain):
-            self.add_entry(entry, None, now)
-
-    def add_entry(self, entry: Entry, undo: UndoRecord | None, now: float) -> None:
+    def add_entry(self, entry: Entry, now: float) -> None:
         revision = entry.position.revision
         if not self._records:
             self._start_revision = revision
         record = self._records[revision] = _Record(msgspec.msgpack.encode(entry), now)
         self._byte_count += record.byte_count
-        if undo is not None:
-            self._undo_records[revision] = undo
-        self._undo_records.pop(revision - MAX_UNDO_ENTRY_COUNT, None)
         self.evict_entries(now)
+
+    def add_undo_records(self, undo_records: dict[int, UndoRecord]) -> None:
+        for revision, undo in undo_records.items():
+            if revision in self._records:
+                self._undo_records[revision] = undo
+            self._undo_records.pop(revision - MAX_UNDO_ENTRY_COUNT, None)
 
     def evict_entries(self, now: float, log_bytes: float = math.inf) -> None:
         """Drop old entries, also once a copy of the whole log would be smaller than they are."""

@@ -1,16 +1,16 @@
-"""The periodic work on one database: erasing deleted values, and scrubbing."""
+"""The periodic work on one storage: flushing, erasing deleted values, and scrubbing."""
 
 import random
 from collections import deque
 
-from splitserve.tokenlog.quorum.database import Database
+from splitserve.tokenlog.quorum.storage import Storage
 
-SYNC_INTERVAL_S = 1.0
-# Stored entries let a slightly lagging node catch up after a power loss on all nodes. A deleted
-# value can remain in one, and then in the WAL, so these two intervals add up to the erasure delay.
-STORED_ENTRY_AGE_S = 15.0
+MAX_FLUSH_INTERVAL_S = 1.5
+# Old redo records let a slightly lagging node catch up after a power loss on all nodes. Their key
+# then remains in the rows' WAL, so these intervals add up to the erasure delay.
+REDO_RETENTION_S = 10.0
 MAX_TRUNCATE_INTERVAL_S = 20.0
-SCRUB_PAGE_INTERVAL_S = 0.25
+SCRUB_PAGE_INTERVAL_S = 0.15
 SCRUB_PAUSE_S = 30.0  # Between two passes.
 
 
@@ -18,22 +18,30 @@ class Maintenance:
     def __init__(self, generator: random.Random) -> None:
         self.used_bytes = self.reusable_bytes = 0
         self._generator = generator
-        self._sync_at = self._truncate_at = self._scrub_at = 0.0
-        self._revision_samples: deque[tuple[float, int]] = deque()
+        self._flush_at = self._truncate_at = self._scrub_at = 0.0
+        self._segment_samples: deque[tuple[float, int]] = deque()
 
-    def run_due_tasks(self, database: Database, now: float) -> None:
-        if now >= self._truncate_at:
-            # The interval is random, so that two nodes of a quorum rarely pause together.
-            self._truncate_at = now + self._generator.uniform(0.5, 1) * MAX_TRUNCATE_INTERVAL_S
-            database.truncate_wal()
-        if now >= self._sync_at:
-            self._sync_at = now + SYNC_INTERVAL_S
-            self.used_bytes, self.reusable_bytes = database.measure_space()
-            self._revision_samples.append((now, database.state.applied.revision))
-            while now - self._revision_samples[0][0] > STORED_ENTRY_AGE_S:
-                database.delete_entries(self._revision_samples.popleft()[1] + 1)
-            database.sync_changes()
+    def run_due_tasks(self, storage: Storage, now: float) -> None:
+        """`storage` must have current rows."""
+        database = storage.database
         if now >= self._scrub_at:
             is_complete = database.rows.scrub_page()
             self._scrub_at = now + (SCRUB_PAUSE_S if is_complete else SCRUB_PAGE_INTERVAL_S)
             database.read_stored_state()
+        if now >= self._flush_at:
+            self._flush_at = now + self._draw_interval(MAX_FLUSH_INTERVAL_S)
+            self.used_bytes, self.reusable_bytes = database.measure_space()
+            self._segment_samples.append((now, database.redo_index.end_segment - 1))
+            while now - self._segment_samples[0][0] > REDO_RETENTION_S:
+                storage.expire_segments(self._segment_samples.popleft()[1])
+            if truncates_wal := now >= self._truncate_at:
+                self._truncate_at = now + self._draw_interval(MAX_TRUNCATE_INTERVAL_S)
+            storage.start_flush(truncates_wal=truncates_wal)
+
+    def forget_segments(self) -> None:
+        """Call this when a copy replaces the storage, since its segment numbers start again."""
+        self._segment_samples.clear()
+
+    def _draw_interval(self, max_interval_s: float) -> float:
+        """A node serves no read while it flushes, so two should rarely do that together."""
+        return self._generator.uniform(0.5, 1) * max_interval_s

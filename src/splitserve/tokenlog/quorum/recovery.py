@@ -23,6 +23,9 @@ class Recovery:
         self._tolerated_fault_count = len(peer_names) + 1 - self._quorum_size
         self._reports: dict[str, CompareResult] = {}
 
+    def trust_state(self, own_state: DurableState) -> None:
+        self.target = own_state
+
     def add_report(self, peer_name: str, report: CompareResult) -> None:
         if report.incarnation == self.incarnation:  # An earlier report lacks later votes.
             self._reports[peer_name] = report

@@ -3,14 +3,12 @@
 import contextlib
 import logging
 import random
-import sqlite3
 from collections import deque
 from collections.abc import Callable, Hashable, Iterator, Sequence
 
 from splitserve.protocol.message import Message
 from splitserve.tokenlog.quorum import messages
 from splitserve.tokenlog.quorum.catch_up import CatchUp, serve_entries, serve_rows
-from splitserve.tokenlog.quorum.database import Database, Disk
 from splitserve.tokenlog.quorum.history import History
 from splitserve.tokenlog.quorum.integrity import (
     DamageError,
@@ -21,6 +19,7 @@ from splitserve.tokenlog.quorum.maintenance import Maintenance
 from splitserve.tokenlog.quorum.reads import serve_query
 from splitserve.tokenlog.quorum.recovery import Recovery, merge_target
 from splitserve.tokenlog.quorum.state import DurableState, Entry, Position
+from splitserve.tokenlog.quorum.storage import Disk, create_empty_storage
 from splitserve.tokenlog.store import MemberState
 
 logger = logging.getLogger(__name__)
@@ -66,21 +65,27 @@ class Replica:
         self._buffered_entries: dict[Position, Entry] = {}  # Committed ones, by predecessor.
         self._unsynced_replies: list[tuple[Hashable, Message]] = []
         self._queries: deque[tuple[float, Hashable, messages.Read]] = deque(maxlen=MAX_QUERY_COUNT)
+        self._row_requests: dict[Hashable, messages.FetchRows] = {}  # By sender.
         self._damage = self._disk_error = ""
         self._disk_error_at = 0.0
         self._is_backing_off = False
         self._gossip_at, self._gossiped = 0.0, Position()
-        self._open_database(now)
+        self._open_storage(now)
         if is_trusted and not self._damage:
-            self._recovery.target = self.state
+            self._recovery.trust_state(self.state)
 
     @property
     def state(self) -> DurableState:
-        return self._database.state
+        return self._storage.state
 
     @property
     def is_voter(self) -> bool:
         return self._recovery is None and not self._damage
+
+    @property
+    def is_flushing(self) -> bool:
+        """Whether queries must wait. Call `serve_next_query` again once the flush has ended."""
+        return self._storage.is_flushing
 
     def get_status(self) -> messages.ReplicaStatus:
         health: tuple[MemberState, str] = "healthy", ""
@@ -103,7 +108,7 @@ class Replica:
         with self._handle_storage_errors(now):
             match message:
                 case messages.Prepare() if self.is_voter:
-                    self._database.update_state(promised=max(self.state.promised, message.term))
+                    self._storage.update_state(promised=max(self.state.promised, message.term))
                     self._queue_vote(sender, message.round_id, self.state)
                 case messages.Accept() if self.is_voter:
                     self._handle_accept(sender, message, now)
@@ -129,7 +134,8 @@ class Replica:
             self._send_to_peers(messages.Commit(self.state.applied))
         if not self._damage:
             with self._handle_storage_errors(now):
-                self.maintenance.run_due_tasks(self._database, now)
+                if self._update_rows():
+                    self.maintenance.run_due_tasks(self._storage, now)
 
     def finish_batch(self, now: float) -> None:
         """Make the batch's votes durable with one sync, and send them."""
@@ -138,7 +144,7 @@ class Replica:
                 self._advance_recovery(now)
                 self._vote_on_pending_accept()
             if self._unsynced_replies:
-                self._database.sync_changes()
+                self._storage.sync_changes()
             for destination, reply in self._unsynced_replies:
                 self._send(destination, reply)
             self._unsynced_replies.clear()
@@ -153,24 +159,41 @@ class Replica:
 
     def serve_next_query(self, now: float) -> bool:
         """Answer at most one query, so that votes can go between two. Return False if none can."""
-        if not self.is_voter:
+        if self._damage and not self._row_requests:
             return False
-        for index, (_, sender, query) in enumerate(self._queries):
+        with self._handle_storage_errors(now):
+            return self._update_rows() and (self._serve_next_read() or self._serve_next_page())
+        return False
+
+    def _update_rows(self) -> bool:
+        """Return whether the rows are current."""
+        self._history.add_undo_records(self._storage.update_rows())
+        return self._storage.has_current_rows
+
+    def _serve_next_read(self) -> bool:
+        for index, (_, sender, query) in enumerate(self._queries if self.is_voter else ()):
             if query.revision <= self.state.applied.revision:
                 del self._queries[index]
-                with self._handle_storage_errors(now):
-                    self._send(sender, serve_query(query, self._database, self._history))
+                self._send(sender, serve_query(query, self._storage.database, self._history))
                 return True
         return False
 
-    def _open_database(self, now: float) -> None:
+    def _serve_next_page(self) -> bool:
+        if not self._row_requests:
+            return False
+        sender, request = self._row_requests.popitem()
+        if rows := serve_rows(request, self._storage.database, self.state, self._history):
+            self._send(sender, rows)
+        return True
+
+    def _open_storage(self, now: float) -> None:
         try:
             with classify_errors():
-                self._database = self._disk.open_database()
+                self._storage = self._disk.open_storage()
         except DamageError as error:  # The node counts as empty, and keeps the file until repaired.
-            self._database, self._damage = Database(sqlite3.connect(":memory:")), str(error)
-        with self._handle_storage_errors(now):
-            self._history.restore_entries(self._database.read_entries(), self.state.applied, now)
+            self._storage, self._damage = create_empty_storage(), str(error)
+        for entry in self._storage.take_recovered_entries():
+            self._history.add_entry(entry, now)
 
     def _handle_accept(self, sender: Hashable, accept: messages.Accept, now: float) -> None:
         self._learn_commit(accept.proposal.entry.previous, now)
@@ -184,9 +207,9 @@ class Replica:
         proposal, entry = accept.proposal, accept.proposal.entry
         if proposal.term >= self.state.promised:  # Otherwise, the vote is a refusal.
             if entry.previous == self.state.applied:
-                self._database.update_state(promised=proposal.term, accepted=proposal)
+                self._storage.update_state(promised=proposal.term, accepted=proposal)
             elif entry.position == self.state.applied:
-                self._database.update_state(promised=proposal.term)
+                self._storage.update_state(promised=proposal.term)
             else:
                 return  # A vote asserts that this node has every earlier entry.
         self._pending_accept = None
@@ -214,8 +237,8 @@ class Replica:
         """Apply committed `entries` in order. A quorum has stored them, so no sync is needed."""
         successors = self._buffered_entries | {entry.previous: entry for entry in entries}
         while not self._damage and (entry := successors.get(self.state.applied)):
-            self._history.add_entry(entry, self._database.apply_entry(entry), now)
-            self._database.store_entry(entry)
+            self._storage.append_entry(entry)
+            self._history.add_entry(entry, now)
             self._buffered_entries.pop(entry.previous, None)
 
     def _handle_peer_message(self, sender: Hashable, message: Message, now: float) -> None:
@@ -232,11 +255,10 @@ class Replica:
                 self._recovery.add_report(str(sender), message)
             case messages.FetchEntries():
                 self._learn_commit(message.committed, now)
-                if entries := serve_entries(message, self._database, self._history):
+                if entries := serve_entries(message, self.state, self._history):
                     self._send(sender, entries)
             case messages.FetchRows():  # A damaged node still serves its intact pages.
-                if rows := serve_rows(message, self._database, self._history):
-                    self._send(sender, rows)
+                self._row_requests[sender] = message
             case messages.Entries() if self.state.is_same_log(message.log_id):
                 self._apply_entries(message.entries, now)
                 if not message.entries:
@@ -244,7 +266,8 @@ class Replica:
             case messages.Rows():
                 with self._handle_copy_errors(now):
                     if self._catch_up.add_rows(message, self.state, now):
-                        self._database, self._history = self._disk.install_copy(), History()
+                        self._storage, self._history = self._disk.install_copy(), History()
+                        self.maintenance.forget_segments()
                         self._damage = ""
 
     def _advance_recovery(self, now: float) -> None:
@@ -255,8 +278,8 @@ class Replica:
         if (target := self._recovery.target) and not self._damage:
             self._learn_commit(target.applied, now)
             if state := merge_target(self.state, target):
-                self._database.state = state
-                self._database.sync_changes()
+                self._storage.set_state(state)
+                self._storage.sync_changes()
                 self._recovery = None
 
     def _send_to_peers(self, message: Message) -> None:
@@ -271,7 +294,8 @@ class Replica:
                 yield
         except (DamageError, DiskError) as error:
             self._unsynced_replies.clear()
-            self._database.discard_changes()
+            self._row_requests.clear()
+            self._storage.discard_changes()
             self._history.discard_entries(self.state.applied.revision)
             if isinstance(error, DamageError):
                 self._damage = self._damage or str(error)

@@ -23,6 +23,7 @@ from splitserve.tokenlog.quorum.state import estimate_size
 
 MAX_BACKLOG_BYTES = 16 * 2**20  # Further messages are dropped. The replica catches up from peers.
 MESSAGE_OVERHEAD_BYTES = 4096
+FLUSH_POLL_INTERVAL_S = 0.003
 
 
 class ReplicaListener(Protocol):
@@ -98,6 +99,8 @@ class ReplicaThread:
                     self.reusable_bytes = replica.maintenance.reusable_bytes
                 has_served = replica.serve_next_query(now)
                 timeout_s = 0 if has_served else max(tick_at - time.monotonic(), 0)
+                if replica.is_flushing:
+                    timeout_s = min(timeout_s, FLUSH_POLL_INTERVAL_S)
                 self._publish_output(replica.get_status())
 
     def _publish_output(self, status: ReplicaStatus) -> None:

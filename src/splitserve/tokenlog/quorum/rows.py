@@ -25,8 +25,8 @@ CREATE TABLE links (
 """
 FIRST_KEY = b"\0"  # The empty key is the head of the chain.
 # A page is the work between two commits, so these limits bound the delay of a vote.
-PAGE_ITEM_COUNT = 256
-PAGE_BYTE_COUNT = 256 * 1024
+PAGE_ITEM_COUNT = 128
+PAGE_BYTE_COUNT = 128 * 1024
 
 
 class _Link(NamedTuple):

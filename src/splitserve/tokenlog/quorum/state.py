@@ -40,7 +40,7 @@ class Proposal(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 class DurableState(msgspec.Struct, array_like=True, frozen=True, gc=False):
     promised: Term = Term()
-    applied: Position = Position()  # The last entry in the rows. It is committed.
+    applied: Position = Position()  # The last entry that the node knows to be committed.
     accepted: Proposal | None = None  # Follows `applied`, and may not be committed.
     is_initialized: bool = False  # Whether the node has voted with this directory.
     log_id: int = 0  # Random, and 0 before the first entry. Reveals another deployment's directory.
@@ -50,6 +50,11 @@ class DurableState(msgspec.Struct, array_like=True, frozen=True, gc=False):
     def rank(self) -> tuple[int, Term]:
         """In any quorum, the state with the highest rank has every committed entry."""
         return self.applied.revision, self.accepted.term if self.accepted else Term()
+
+    def advance_position(self, entry: Entry) -> "DurableState":
+        """Return the state after the committed `entry`."""
+        log_id = self.log_id or entry.term.nonce
+        return msgspec.structs.replace(self, applied=entry.position, accepted=None, log_id=log_id)
 
     def is_same_log(self, log_id: int) -> bool:
         return log_id == self.log_id or not log_id or not self.log_id
