@@ -57,7 +57,7 @@ MUTATIONS = {
     "recovery of entries": (merge_target, "return None", "target = state"),
     "recovery of the tail": (merge_target, "target.rank > state.rank", "False"),
     "recovery of promises": (merge_target, "target.promised", "state.promised"),
-    "two nodes per read": (find_confirmed_page, "min(2, member_count)", "1"),
+    "a quorum per read": (find_confirmed_page, "get_quorum_size(member_count)", "1"),
     "snapshot reads": (_read_page, "if item.key not in undo", ""),
     "verified copies": (CatchUp.add_rows, "copy.rows.digest != response.digest", "False"),
     "scrubbed digest": (RowTable.scrub_page, "actual_digest != self.digest", "False"),
@@ -72,11 +72,11 @@ MUTATIONS = {
 # The search for a failure starts at these seeds, only to save time. Each test prints its seed.
 FIRST_SEEDS = {
     "verified copies": 54,
-    "generation per comparison": 101,
+    "generation per comparison": 108,
     "fresh reports": 14,
     "scrubbed digest": 14,
-    "generations": 9,
-    "two nodes per read": 8,
+    "generations": 21,
+    "a quorum per read": 12,
 }
 
 

@@ -1,4 +1,4 @@
-"""Both sides of a read: a node's snapshot of a revision, and the client's comparison of two."""
+"""Both sides of a read: a node's snapshot of a revision, and the client's comparison of them."""
 
 import bisect
 import heapq
@@ -21,9 +21,11 @@ from splitserve.tokenlog.quorum.messages import (
     RevisionUnavailable,
 )
 from splitserve.tokenlog.quorum.rows import PAGE_BYTE_COUNT, PAGE_ITEM_COUNT
+from splitserve.tokenlog.quorum.state import get_quorum_size
 from splitserve.tokenlog.store import Item, KeyRange
 
 MAX_RANGES_PER_READ = 128
+KEYS_ONLY_ITEM_WEIGHT = 0.5  # Its share of the work for a whole item.
 
 
 def serve_query(query: Read, database: Database, history: History) -> QueryResponse:
@@ -43,7 +45,7 @@ def _read_page(read: Read, database: Database, history: History) -> ReadPage | N
         return None
     old_items = sorted(filter(None, undo.values()), key=_get_key)
     results: list[list[Item]] = []
-    item_count = byte_count = 0
+    item_count, byte_count = 0.0, 0
     for key_range in read.ranges:
         start = bisect.bisect_left(old_items, key_range.start, key=_get_key)
         end = bisect.bisect_left(old_items, key_range.end, key=_get_key)
@@ -53,9 +55,9 @@ def _read_page(read: Read, database: Database, history: History) -> ReadPage | N
         results.append([])
         for item in itertools.islice(items, key_range.limit or None):
             results[-1].append(Item(item.key, b"", item.revision) if key_range.keys_only else item)
-            item_count += 1
+            item_count += KEYS_ONLY_ITEM_WEIGHT if key_range.keys_only else 1
             byte_count += len(results[-1][-1].value)
-            if item_count == PAGE_ITEM_COUNT or byte_count >= PAGE_BYTE_COUNT:
+            if item_count >= PAGE_ITEM_COUNT or byte_count >= PAGE_BYTE_COUNT:
                 return ReadPage(results, is_truncated=len(results[-1]) != key_range.limit)
     return ReadPage(results, is_truncated=False)
 
@@ -65,10 +67,10 @@ def _get_key(item: Item) -> bytes:
 
 
 def find_confirmed_page(results: Sequence[ReadResult], member_count: int) -> ReadPage | None:
-    """Return a page on which two nodes agree. A lost write passes one node's own checksums."""
+    """Return a page on which a quorum agrees. A lost write passes one node's own checksums."""
     counts = Counter(result.digest for result in results)
     for result in results:
-        if result.page and counts[result.digest] >= min(2, member_count):
+        if result.page and counts[result.digest] >= get_quorum_size(member_count):
             return result.page
     return None
 

@@ -159,7 +159,7 @@ class Storage:
     def _prepare_flush(self, replay_id: int) -> None:
         index = self.database.redo_index.advance_start(replay_id, self._first_segment)
         # An empty segment stays open. Its successor's expiry would cause flushes without end.
-        if not self._has_open_segment or replay_id % SEGMENT_ID_COUNT:
+        if replay_id != (index.end_segment - 1) * SEGMENT_ID_COUNT:
             index = index.add_segment()
         self.database.set_state(self.state, index)
 
