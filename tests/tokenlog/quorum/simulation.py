@@ -382,7 +382,8 @@ class Simulation:
 
     def _check_content(self, replica):
         expected = self._oracle.get_items(replica.state.applied.revision)
-        replica._storage.flush_rows()
+        replica._storage._finish_flush()
+        replica._update_rows()
         items = list(replica._storage.database.rows.scan_items(b"", None))
         require(items == expected, "rows are wrong")
 
