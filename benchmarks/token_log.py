@@ -252,10 +252,11 @@ async def install_history(cluster: LogCluster, directory: Path) -> None:
         cluster.start_node(name)
 
 
-async def measure_commit_cost(cluster: LogCluster, term: MeasuredTerm, workload: Workload) -> None:
+async def measure_commit_cost(
+    cluster: LogCluster, term: MeasuredTerm, workload: Workload, duration_s: float
+) -> None:
     start_counters, start_count = read_counters(cluster), term.log.counters["log_commits"]
-    # Ends just before a checkpoint, when a takeover has the most to replay.
-    await term.measure_full_load("full load", workload, 14.8)
+    await term.measure_full_load("full load", workload, duration_s)
     commit_count = term.log.counters["log_commits"] - start_count
     node_s, leader_s, byte_count = (read_counters(cluster) - start_counters) / commit_count
     print(
@@ -292,7 +293,8 @@ async def run_benchmark(
             )
             await print_sizes(store)
         for _ in range(run_count):
-            await measure_commit_cost(cluster, term, workload)
+            # Ends just before a checkpoint, when a takeover has the most to replay.
+            await measure_commit_cost(cluster, term, workload, 14.8)
             term.task.cancel()
             term = await measure_takeover(store, workload, retention_s)
             gc.collect()  # Frees the previous term, which a real standby never had.

@@ -43,7 +43,7 @@ def test_file_is_private_and_has_one_slot_per_block(tmp_path, path):
 @pytest.mark.parametrize("has_holes", [True, False])
 def test_erased_and_unindexed_data_leaves_the_file(tmp_path, path, monkeypatch, has_holes):
     if not has_holes:
-        monkeypatch.setattr(checkpoint_file, "_punch_hole", lambda *_: False)
+        monkeypatch.setattr(checkpoint_file, "punch_hole", lambda *_: False)
     with open_checkpoint(tmp_path, LAYOUT) as file:
         file.recover_index()
         file.write_blocks([BlockUpdate(0, None, {})])

@@ -71,9 +71,9 @@ MUTATIONS = {
 }
 # The search for a failure starts at these seeds, only to save time. Each test prints its seed.
 FIRST_SEEDS = {
-    "verified copies": 54,
+    "verified copies": 444,
     "generation per comparison": 108,
-    "fresh reports": 14,
+    "fresh reports": 28,
     "scrubbed digest": 14,
     "generations": 21,
     "a quorum per read": 12,

@@ -6,7 +6,6 @@ order of writes is required: after a crash, a torn or missing write only loses t
 """
 
 import contextlib
-import ctypes
 import errno
 import fcntl
 import os
@@ -25,6 +24,7 @@ from splitserve.tensor.device import Blocks, KvLayout
 from splitserve.tensor.layout import round_up
 from splitserve.worker.disk.monitor import DiskMonitor
 from splitserve.worker.disk.reader import ALIGNMENT
+from splitserve.worker.disk.system_calls import punch_hole
 from splitserve.worker.kv.cache import StoredBlock
 
 FILE_PATH = Path("kv", "checkpoint")  # The same for every version, so none is left behind.
@@ -36,8 +36,6 @@ _ZEROING_BYTES = 2**20
 _PREAMBLE = struct.Struct("<16sI16s")  # Magic, version, and a hash of the handle and the layout.
 _ENTRY_CHECKSUM = struct.Struct("<Q")
 _ENTRY_HEADER = struct.Struct("120p")  # MessagePack. Each slot's checksum and length follow.
-_PUNCH_HOLE = 0x03  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
-_LIBC = ctypes.CDLL(None)
 
 
 class BlockUpdate(NamedTuple):
@@ -172,7 +170,7 @@ class BlockFile:
             self._zero_range(self.get_slot_offset(layer, start), self.get_slot_offset(layer, stop))
 
     def _zero_range(self, start: int, end: int) -> None:
-        if _punch_hole(self.descriptor, start, end - start):
+        if punch_hole(self.descriptor, start, end - start):
             return
         for offset in range(start, min(end, os.fstat(self.descriptor).st_size), _ZEROING_BYTES):
             data = os.pread(self.descriptor, min(_ZEROING_BYTES, end - offset), offset)
@@ -243,9 +241,3 @@ class BlockDirectory:
                 raise OSError(error.errno, "cannot lock it; is --dir shared?") from error
             self._directory_descriptor = descriptor
         return self._directory_descriptor
-
-
-def _punch_hole(descriptor: int, offset: int, size: int) -> bool:
-    """Deallocate a range, which then reads as zeros. Return False if the file system cannot."""
-    bounds = ctypes.c_int64(offset), ctypes.c_int64(size)
-    return not _LIBC.fallocate(descriptor, _PUNCH_HOLE, *bounds)

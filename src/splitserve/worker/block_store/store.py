@@ -7,6 +7,7 @@ empty one after a disk error. One thread changes the file, so its operations tak
 import asyncio
 import contextlib
 import logging
+import random
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import NoReturn, TypeVar, TypeVarTuple
@@ -138,7 +139,8 @@ class BlockStore:
             is_unsynced.clear()
             await asyncio.wrap_future(self._sync_thread.submit(file.sync_changes))
             self._clear_problem()
-            await asyncio.sleep(SYNC_INTERVAL_S)
+            # Syncs on one disk end together, and with a fixed interval would stay together.
+            await asyncio.sleep(random.uniform(0.5, 1.5) * SYNC_INTERVAL_S)
 
     def _record_problem(self, error: BaseException) -> None:
         cause = getattr(error, "strerror", None) or str(error) or type(error).__name__

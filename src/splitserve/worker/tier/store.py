@@ -16,6 +16,7 @@ from xxhash import xxh3_64_digest, xxh3_64_intdigest, xxh3_128_hexdigest
 
 from splitserve.protocol.worker.tier import BLOCK_KEY_SIZE
 from splitserve.worker.disk.monitor import DiskMonitor
+from splitserve.worker.disk.system_calls import start_write_back
 
 TIER_DIRECTORY = "kv-tier"  # The same for every version, so none is left behind.
 FORMAT_VERSION = 1
@@ -163,7 +164,7 @@ class ChainStore:
         partial_path = self._path / _PARTIAL_NAME
         with self.monitor.track_write(len(data)):
             try:
-                partial_path.write_bytes(data)
+                _write_through(partial_path, data)
                 partial_path.replace(path)
             except OSError:
                 partial_path.unlink(missing_ok=True)
@@ -194,6 +195,17 @@ class ChainStore:
 
     def _get_block_path(self, key: bytes, layer_mask: int) -> Path:
         return self._path / f"{key.hex()}.{layer_mask:x}"
+
+
+def _write_through(path: Path, data: bytes) -> None:
+    """Start the write-back now, without waiting for it.
+
+    Linux would write 30 s of files at once, and a log node's sync on this disk would wait for them.
+    """
+    with path.open("wb") as file:
+        file.write(data)
+        file.flush()
+        start_write_back(file.fileno())
 
 
 def _hash_page(key: bytes, layer: int, page: bytes) -> bytes:
