@@ -3,6 +3,7 @@
 from splitserve.timeouts import DEFAULT_TIMEOUTS, Timeouts
 
 TICK_INTERVAL_S = 0.005
+IDLE_TICK_INTERVAL_S = 0.035  # Three of these are just above `heartbeat_interval_s`.
 MAX_ADVANCE_S = 3 * TICK_INTERVAL_S
 
 
@@ -21,8 +22,16 @@ class Clock:
     ) -> None:
         self.now = 0.0
         self.timeouts = timeouts
+        self.is_idle = False
+        self._busy_max_advance_s = max_advance_s
         self._max_advance_s = max_advance_s
         self._monotonic_s = monotonic_s
+
+    def set_idle(self, is_idle: bool) -> None:
+        """While its owner is idle, a gap of `IDLE_TICK_INTERVAL_S` is no pause."""
+        self.is_idle = is_idle
+        idle_max_advance_s = IDLE_TICK_INTERVAL_S + TICK_INTERVAL_S
+        self._max_advance_s = idle_max_advance_s if is_idle else self._busy_max_advance_s
 
     def advance_to(self, monotonic_s: float) -> float:
         """Return the seconds that count since the previous reading."""

@@ -97,6 +97,11 @@ class CoordinatorCore:
         self._commits.run_due_actions()
         return self._take_effects()
 
+    @property
+    def has_work(self) -> bool:
+        """Whether any group has sessions."""
+        return not all(group.capacity.is_idle for group in self.sessions.groups.values())
+
     def get_status(self) -> ClusterStatus:
         return describe_cluster(
             self.membership, self.sessions, self.schedulers.values(), self._commits
@@ -119,7 +124,8 @@ class CoordinatorCore:
         match event:
             case events.GroupMessage(index, message):
                 self._handle_group_message(index, message)
-            case events.Tick():
+            case events.Tick(is_idle):
+                self._clock.set_idle(is_idle)
                 self._handle_tick()
             case events.EntriesCommitted(entry_count, deferred_tags):
                 self._commits.record_commit(entry_count, deferred_tags)

@@ -15,6 +15,8 @@ from splitserve.tokenlog.entries import LogEntry, StoredSession
 class Tick:
     """Due every `TICK_INTERVAL_S`."""
 
+    is_idle: bool = False  # The next one may be `IDLE_TICK_INTERVAL_S` away.
+
 
 @dataclass(slots=True)
 class GroupMessage:

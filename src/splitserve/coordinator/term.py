@@ -5,7 +5,7 @@ import logging
 import time
 from collections.abc import Sequence, Set
 
-from splitserve.clock import TICK_INTERVAL_S
+from splitserve.clock import IDLE_TICK_INTERVAL_S, TICK_INTERVAL_S
 from splitserve.coordinator import interface as events
 from splitserve.coordinator.bootstrap import prepare_cluster_record
 from splitserve.coordinator.config import CoordinatorConfig
@@ -22,6 +22,7 @@ from splitserve.protocol.scheduler import GroupEvent, ShadowStatus, StartGroup
 from splitserve.protocol.session import ListSessions, Refused, SessionRequest
 from splitserve.protocol.worker.connection import Hello
 from splitserve.sessions.effects import CheckTags, LoadSession, LoadTags, SendToGateway
+from splitserve.ticker import Ticker
 from splitserve.tokenlog.election import Election
 from splitserve.tokenlog.log import TokenLog
 from splitserve.tokenlog.reader import split_sequence
@@ -72,6 +73,7 @@ class LeaderTerm:
         self._worker_problems: dict[str, str] = {}
         self._standby = standby
         self._endpoint = standby.endpoint
+        self._ticker = Ticker(TICK_INTERVAL_S, IDLE_TICK_INTERVAL_S)
         self._groups: dict[int, GroupProcess] = {}
         self._requested_session_ids: list[str] = []
         self._has_requested_sessions = asyncio.Event()
@@ -145,6 +147,8 @@ class LeaderTerm:
         try:
             for effect in self.core.handle_event(event, time.monotonic()):
                 self._execute_effect(effect)
+            if isinstance(event, events.GatewayMessage) or (self.core and self.core.has_work):
+                self._ticker.record_activity()
         except Exception as error:
             # The core may be inconsistent. The next term rebuilds it from the log and the workers.
             self._end_with_error(error)
@@ -274,6 +278,4 @@ class LeaderTerm:
         logger.info("after the election: %s", timer.describe_phases() or "no worker has answered")
 
     async def _send_ticks(self) -> None:
-        while True:
-            self.dispatch_event(events.Tick())
-            await asyncio.sleep(TICK_INTERVAL_S)
+        await self._ticker.run(lambda is_idle: self.dispatch_event(events.Tick(is_idle)))

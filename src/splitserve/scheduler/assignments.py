@@ -18,6 +18,10 @@ class AssignmentTable:
         self._assignment_ids: dict[Sequence, int] = {}
         self._output_timer = IntervalTimer(clock, group_count / OUTPUTS_PER_SECOND)
 
+    @property
+    def has_sequences(self) -> bool:
+        return bool(self._sequences)
+
     def find_sequence(self, assignment_id: int) -> Sequence | None:
         return self._sequences.get(assignment_id)
 

@@ -141,7 +141,8 @@ class SchedulerCore:
         match event:
             case events.WorkerMessage():
                 self._handle_worker_message(event.worker_id, event.envelope)
-            case events.Tick():
+            case events.Tick(is_idle):
+                self._clock.set_idle(is_idle)
                 self._handle_tick()
             case messages.CommandBatch(commands):
                 for command in commands:
@@ -154,6 +155,16 @@ class SchedulerCore:
         effects = self._effects.copy()
         self._effects.clear()
         return effects
+
+    @property
+    def has_work(self) -> bool:
+        """Whether a late tick could delay a sequence or a recovery."""
+        return bool(
+            self.assignments.has_sequences
+            or self.kv.is_recovering
+            or self.routing.is_moving
+            or self.detector.has_suspects
+        )
 
     @property
     def outage(self) -> str | None:

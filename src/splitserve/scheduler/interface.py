@@ -14,6 +14,8 @@ from splitserve.rpc.frame import Envelope
 class Tick:
     """Raised every `TICK_INTERVAL_S`."""
 
+    is_idle: bool = False  # The next one may be `IDLE_TICK_INTERVAL_S` away.
+
 
 @dataclass(slots=True)
 class WorkerConnected:

@@ -9,7 +9,7 @@ from collections import defaultdict
 from functools import partial
 from typing import NoReturn
 
-from splitserve.clock import TICK_INTERVAL_S
+from splitserve.clock import IDLE_TICK_INTERVAL_S, TICK_INTERVAL_S
 from splitserve.protocol.inventory import BlockList
 from splitserve.protocol.scheduler import (
     CommandBatch,
@@ -30,6 +30,7 @@ from splitserve.scheduler import interface as events
 from splitserve.scheduler.core import SchedulerCore
 from splitserve.scheduler.kv.identity import GENERATION_OFFSET_BITS
 from splitserve.scheduler.shadow import SHADOW_INTERVAL_S, ShadowCore
+from splitserve.ticker import Ticker
 
 IDLE_LISTING_INTERVAL_S = 1.0
 LISTING_TIMEOUT_S = 2 * IDLE_LISTING_INTERVAL_S  # Between two replies of a reachable worker.
@@ -47,6 +48,7 @@ class GroupServer:
     def __init__(self, credentials: Credentials | None) -> None:
         self.endpoint = PooledEndpoint(WorkerEvent | Done | BlockList, credentials)
         self._links: dict[int, SchedulerLink] = {}
+        self._ticker = Ticker(TICK_INTERVAL_S, IDLE_TICK_INTERVAL_S)
         self._shadow: ShadowRunner | None = None
 
     async def run(self, coordinator_socket: socket.socket) -> None:
@@ -67,6 +69,8 @@ class GroupServer:
             return
         try:
             self._execute_effects(self.core.handle_event(event, time.monotonic()))
+            if self.core.has_work:
+                self._ticker.record_activity()
         except InvalidMessageError:
             raise
         except Exception as error:
@@ -122,9 +126,7 @@ class GroupServer:
         self.tasks.create_task(self._send_ticks())
 
     async def _send_ticks(self) -> None:
-        while True:
-            self.dispatch_event(events.Tick())
-            await asyncio.sleep(TICK_INTERVAL_S)
+        await self._ticker.run(lambda is_idle: self.dispatch_event(events.Tick(is_idle)))
 
 
 class ShadowRunner:

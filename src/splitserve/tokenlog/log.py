@@ -39,6 +39,7 @@ COMMIT_INTERVAL_PER_TOKEN_S = 15e-6
 # After a slower commit, the next request is sent first, and the listener works meanwhile.
 OVERLAP_THRESHOLD_S = 0.02
 REQUEST_SEND_TIME_S = 0.002
+IDLE_HEARTBEATS_PER_LEASE = 6
 # After a load, a session cannot expire for this long, so that the listener can register it first.
 LOAD_GRACE_PERIOD_S = 1.0
 # These bound the decoding work that can fall into one iteration of the event loop.
@@ -94,7 +95,7 @@ class TokenLog:
         self._listener = listener
         self._timeouts = timeouts
         self._get_time = get_time
-        self._batch_start_time = self._get_time()
+        self._batch_start_time = self._last_entry_time = self._get_time()
         self._catalog = Catalog(retention_s)
         self._writer = LogWriter(self._keys, leadership.record, self._catalog)
         self._revision = election.writer.revision  # It matches the tail of `_writer`.
@@ -124,6 +125,7 @@ class TokenLog:
         """Queue `entries` to be committed in order. A `ValueError` queues none of them."""
         self._writer.enqueue_entries(entries)
         if entries:
+            self._last_entry_time = self._batch_start_time
             self._has_work.set()
 
     async def run(self) -> NoReturn:
@@ -219,9 +221,16 @@ class TokenLog:
             await asyncio.sleep(start_time + interval_s - self._get_time())
         if not (batch.has_backlog or batch.has_maintenance):
             with contextlib.suppress(TimeoutError):
-                heartbeat_time = start_time + self._timeouts.heartbeat_interval_s
+                heartbeat_time = start_time + self._get_heartbeat_interval()
                 async with asyncio.timeout(heartbeat_time - self._get_time()):
                     await self._has_work.wait()
+
+    def _get_heartbeat_interval(self) -> float:
+        """An idle log confirms its term only as often as the schedulers' leases need."""
+        timeouts = self._timeouts
+        if self._batch_start_time - self._last_entry_time < timeouts.log_stall_s:
+            return timeouts.heartbeat_interval_s
+        return max(timeouts.heartbeat_interval_s, timeouts.log_stall_s / IDLE_HEARTBEATS_PER_LEASE)
 
     def _report_commit(self) -> None:
         batch, self._unreported_batch = self._unreported_batch, None

@@ -25,7 +25,7 @@ from splitserve.protocol.worker.connection import (
 )
 from splitserve.protocol.worker.device import Done, GetTensor, ReadBlob
 from splitserve.protocol.worker.layers import SetKvPool
-from splitserve.protocol.worker.reports import Report
+from splitserve.protocol.worker.reports import Poll, Report
 from splitserve.protocol.worker.unions import (
     ControlMessage,
     DeviceCommand,
@@ -38,6 +38,7 @@ from splitserve.rpc.endpoint import Endpoint
 from splitserve.rpc.frame import Envelope
 from splitserve.rpc.tls import Credentials
 from splitserve.tensor.device import Device, DeviceError
+from splitserve.ticker import Ticker
 from splitserve.worker.commands import CommandExecutor
 from splitserve.worker.core import TICK_INTERVAL_S, WorkerCore
 from splitserve.worker.execution.device_thread import DeviceThread, RunnerFactory
@@ -69,6 +70,8 @@ STOP_NOTICE_INTERVAL_S = 0.05
 STOP_IDLE_S = 0.5  # A stopping worker exits after this long without a step,
 STOP_TIMEOUT_S = 20.0  # or after this long if no other worker can take its layers.
 MAX_OPEN_REQUESTS = 1024  # Per connection.
+IDLE_TICK_INTERVAL_S = 0.5
+_PERIODIC_EVENT_TYPES = (Tick, Poll)
 GIL_SWITCH_INTERVAL_S = 0.0005  # With Python's 5 ms, a busy command thread would delay polls.
 
 # Every command and control message needs a connection on which one of the first two was accepted.
@@ -113,6 +116,7 @@ class WorkerServer:
         self._storage = storage = Storage(
             device, self._runner, directory, self._anonymous_endpoint, lambda: self._control
         )
+        self._ticker = Ticker(TICK_INTERVAL_S, IDLE_TICK_INTERVAL_S)
         self._scrubber = Scrubber(self._core, device, storage.buffers, self._handle_defect)
         self._executor = CommandExecutor(self._core, device, self._runner, storage, self._peers)
         self._last_step_time = 0.0
@@ -131,12 +135,7 @@ class WorkerServer:
                 tasks.create_task(self._runner.run_jobs())
                 tasks.create_task(self._scrubber.run_checks())
                 tasks.create_task(self._storage.blob_loader.repair_cache(self._device))
-                while True:
-                    await asyncio.sleep(TICK_INTERVAL_S)
-                    self._dispatch_event(Tick())
-                    self._scrubber.handle_tick()
-                    if loader := self._storage.layer_loader:
-                        loader.handle_tick()
+                await self._ticker.run(lambda _: self._handle_tick())
         finally:
             listener.close()
             self._storage.detach_pool()
@@ -158,7 +157,15 @@ class WorkerServer:
 
     # Effects
 
+    def _handle_tick(self) -> None:
+        self._dispatch_event(Tick())
+        self._scrubber.handle_tick()
+        if loader := self._storage.layer_loader:
+            loader.handle_tick()
+
     def _dispatch_event(self, event: Event) -> None:
+        if type(event) not in _PERIODIC_EVENT_TYPES:
+            self._ticker.record_activity()
         for effect in self._core.handle_event(event, time.monotonic()):
             match effect:
                 case SendToPeer(worker_id, message):

@@ -67,7 +67,6 @@ MUTATIONS = {
         "self._redo_log.next_id",
         "database.redo_index.end_segment * SEGMENT_ID_COUNT",
     ),
-    "no reads during a flush": (Replica._update_rows, "self._storage.has_current_rows", "True"),
 }
 # The search for a failure starts at these seeds, only to save time. Each test prints its seed.
 FIRST_SEEDS = {

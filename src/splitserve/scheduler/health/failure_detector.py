@@ -22,6 +22,7 @@ from splitserve.scheduler.interface import Effect, SendToWorker
 from splitserve.scheduler.steps import ScheduledStep, StepTable
 
 URGENT_POLL_INTERVAL_S = 0.015
+IDLE_POLL_FACTOR = 2
 POLL_RETRY_S = 0.5
 # TCP resends a lost packet at once if a later one arrives, but otherwise only after 200 ms.
 POLLS_PER_TIMEOUT = 3
@@ -58,6 +59,11 @@ class FailureDetector:
     @property
     def step_latency_s(self) -> float:
         return self._latency.duration_s
+
+    @property
+    def has_suspects(self) -> bool:
+        """Whether a connected worker or a link is not healthy."""
+        return not self._are_healthy(tuple(self._workers)) or bool(self.find_unhealthy_links())
 
     def get_health(self, worker_id: int) -> Health:
         worker = self._workers.get(worker_id)
@@ -142,6 +148,8 @@ class FailureDetector:
             for step in self._steps.get_steps()
         )
         interval_s = self._timeouts.heartbeat_interval_s
+        if self._clock.is_idle:
+            interval_s *= IDLE_POLL_FACTOR
         self.poll_workers(URGENT_POLL_INTERVAL_S if has_unexplained_delay else interval_s)
 
     def update_health_states(self) -> tuple[dict[int, HealthState], dict[Link, HealthState]]:
