@@ -72,8 +72,8 @@ MUTATIONS = {
 FIRST_SEEDS = {
     "verified copies": 444,
     "generation per comparison": 108,
-    "fresh reports": 28,
-    "scrubbed digest": 14,
+    "fresh reports": 11,
+    "scrubbed digest": 29,
     "generations": 21,
     "a quorum per read": 12,
 }
