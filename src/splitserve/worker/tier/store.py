@@ -164,7 +164,9 @@ class ChainStore:
         partial_path = self._path / _PARTIAL_NAME
         with self.monitor.track_write(len(data)):
             try:
-                _write_through(partial_path, data)
+                partial_path.write_bytes(data)
+                # Linux would write 30 s of files at once, and delay a log node's sync on this disk.
+                start_write_back(partial_path)
                 partial_path.replace(path)
             except OSError:
                 partial_path.unlink(missing_ok=True)
@@ -195,17 +197,6 @@ class ChainStore:
 
     def _get_block_path(self, key: bytes, layer_mask: int) -> Path:
         return self._path / f"{key.hex()}.{layer_mask:x}"
-
-
-def _write_through(path: Path, data: bytes) -> None:
-    """Start the write-back now, without waiting for it.
-
-    Linux would write 30 s of files at once, and a log node's sync on this disk would wait for them.
-    """
-    with path.open("wb") as file:
-        file.write(data)
-        file.flush()
-        start_write_back(file.fileno())
 
 
 def _hash_page(key: bytes, layer: int, page: bytes) -> bytes:
