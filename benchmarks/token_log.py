@@ -23,6 +23,8 @@ import psutil
 import typer
 import uvloop
 
+from splitserve.cli.options import configure_process
+from splitserve.coordinator.server import GC_THRESHOLD
 from splitserve.protocol.session import SessionRequest
 from splitserve.tensor.sampling import SamplingParams
 from splitserve.tokenlog import waiting
@@ -317,7 +319,8 @@ def main(
     idle_s: float = 60,
     history: Annotated[Path | None, typer.Option(help="From `benchmarks.log_history`.")] = None,
 ) -> None:
-    gc.freeze()  # As in a coordinator.
+    configure_process()  # These two as in a coordinator.
+    gc.set_threshold(GC_THRESHOLD)
     workload, session_count = Workload(mean_turn_count), round(hours * SESSIONS_PER_HOUR)
     store_kind = StoreKind.JOURNAL if variant is Variant.JOURNAL else StoreKind.ETCD
     flags = []

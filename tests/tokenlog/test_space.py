@@ -1,5 +1,6 @@
 """The log refuses sessions before its quota."""
 
+import gc
 import itertools
 import random
 import resource
@@ -158,3 +159,10 @@ def test_incremental_accounting_matches_a_rebuilt_catalog(seed):
             rebuilt.add_session(index)
         expected = rebuilt.space.get_used_bytes(EMPTY_STORE)
         assert catalog.space.get_used_bytes(EMPTY_STORE) == expected
+
+
+@pytest.mark.skipif(gc.is_tracked({}), reason="this Python scans all dictionaries")
+def test_garbage_collector_skips_the_sessions_and_chunks_of_a_catalog():
+    catalog = Catalog(1)
+    catalog.add_session(build_index(create_entry(1).request, 1, bytes(16)))
+    assert not any(map(gc.is_tracked, [catalog.sessions, *catalog._reference_counts]))

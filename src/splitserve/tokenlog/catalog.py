@@ -49,7 +49,8 @@ class Catalog:
         self.retention_s = retention_s
         self._expiry_heap: list[tuple[float, int]] = []
         # One counter per first digest byte, because resizing a single one would block the loop.
-        self._reference_counts = [Counter[bytes]() for _ in range(BUCKET_COUNT)]
+        # Unlike a `Counter`, a plain dictionary of bytes is not scanned by the garbage collector.
+        self._reference_counts: list[dict[bytes, int]] = [{} for _ in range(BUCKET_COUNT)]
         # The references of version 1 records, which have neither a tenant nor sizes.
         self._unaccounted_counts = Counter[bytes]()
         self._unreferenced_digests: set[bytes] = set()
@@ -81,9 +82,9 @@ class Catalog:
             counts = self._reference_counts[digest[0]]
             if record.tenant is None:
                 self._unaccounted_counts[digest] += 1
-            elif counts[digest] == self._unaccounted_counts[digest]:
+            elif counts.get(digest, 0) == self._unaccounted_counts[digest]:
                 self.space.add_chunk(record, chunk_index)
-            counts[digest] += 1
+            counts[digest] = counts.get(digest, 0) + 1
             self._unreferenced_digests.discard(digest)
 
     def remove_session(self, tag: int) -> IndexRecord:
