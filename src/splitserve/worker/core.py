@@ -45,7 +45,10 @@ _EMPTY_LAYOUT = KvLayout(0, 0, 0, 0, 0)
 
 
 class WorkerCore:
-    """Only `handle_event` has effects. The other public methods serve the caller's requests."""
+    """Routes a worker's events to its steps, KV and fencing, without I/O.
+
+    Only `handle_event` has effects. The other public methods serve the caller's requests.
+    """
 
     def __init__(self, incarnation: int, storage: KvStorage) -> None:
         self.fencing = FencingState(incarnation)

@@ -71,6 +71,8 @@ class _SubmittedStep(msgspec.Struct):
 
 
 class StepQueue:
+    """Queues a worker's steps, submits them to the device and forwards their outputs."""
+
     def __init__(
         self, effects: list[Effect], fencing: FencingState, get_layers: Callable[[], LayerSet]
     ) -> None:
