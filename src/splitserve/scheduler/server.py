@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import secrets
 import socket
 import time
@@ -116,6 +117,7 @@ class GroupServer:
             connection.send_messages(messages)
 
     def _start_group(self, start: StartGroup) -> None:
+        gc.freeze()  # A collection of the shadow's objects would delay the takeover.
         shadow, self._shadow = self._shadow, None
         recovery = None
         if shadow:
