@@ -100,6 +100,8 @@ must last 2 s. A probe is timed from when it was due, or a process that runs 6 m
 
 A fixed pause after each takeover would prevent flapping, but would also ignore a second fault. Instead a
 coordinator assumes that it would be at least as slow as it was at best during its last term.
+A coordinator that was degraded for its whole term then ignored its successor's 20% packet loss for five minutes.
+So the successor's lowest latency now lowers that bound too: it shows that the leader's load was not the cause.
 
 ## What was deleted, and what was not
 

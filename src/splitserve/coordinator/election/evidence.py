@@ -43,7 +43,7 @@ class TakeoverEvidence:
         self._is_slower = _Condition()
         self._required_outage_s = self._timeouts.leader_report_s
         self._term_ended_at = -math.inf
-        self._term_latency_s = math.inf  # The lowest during this coordinator's last term.
+        self._term_latency_s = math.inf  # Any leader's lowest, since this one's last election.
 
     def record_report(self, now: float, gateway_id: int, report: LeaderReport) -> None:
         self._reports[gateway_id] = now, report
@@ -84,6 +84,10 @@ class TakeoverEvidence:
             # The standby cannot reach them either, so the leader gets time to reconnect.
             self._required_outage_s = CONNECT_TIMEOUT_S + self._timeouts.leader_report_s
 
+        # By then, the successor's means no longer include its probes as a standby.
+        if now > self._term_ended_at + DEGRADATION_DURATION_S:
+            for report in reports:
+                self.record_term_latencies(report.worker_latencies)
         is_slower = any(self._is_faster(now, latencies, r.worker_latencies) for r in reports)
         self._is_slower.update_value(now, is_slower)
 
@@ -108,7 +112,7 @@ class TakeoverEvidence:
         """Return whether most of the leader's workers would answer this coordinator much sooner.
 
         If the load of a term causes the latency, the leader's successor has it too. The lowest
-        latency of this coordinator's last term is therefore a lower bound, which prevents flapping.
+        latency of a recent leader is therefore a lower bound, which prevents flapping.
         """
         is_term_recent = now < self._term_ended_at + TERM_LATENCY_RETENTION_S
         is_known = is_term_recent and self._term_latency_s < math.inf
