@@ -1,7 +1,9 @@
 import math
+from types import SimpleNamespace
 
 import pytest
 
+from splitserve.coordinator.election import worker_probe
 from splitserve.coordinator.election.evidence import MIN_STANDBY_S, TakeoverEvidence
 from splitserve.protocol.session import LeaderReport
 
@@ -76,3 +78,19 @@ def test_latency_that_moves_with_the_leadership_causes_no_flapping(term_ms, take
     evidence.record_term_end(0)
     takeover_time = find_takeover_time([report_latencies(30, 30, 30)], evidence=evidence)
     assert (takeover_time is not None) == takes_over
+
+
+@pytest.mark.parametrize(("cpu_s", "expected_s"), [(0.02, 0.15), (0.26, 0)])
+async def test_late_probe_counts_for_a_starved_process_but_not_for_a_busy_one(
+    monkeypatch, cpu_s, expected_s
+):
+    async def send_request(address, request):
+        clock.monotonic, clock.process_time = lambda: 0.3, lambda: cpu_s
+
+    clock = SimpleNamespace(monotonic=lambda: 0.0, process_time=lambda: 0.0)
+    monkeypatch.setattr(worker_probe, "time", clock)
+    monkeypatch.setattr(worker_probe, "SAMPLE_COUNT", 1)
+    probe = worker_probe.WorkerProbe(SimpleNamespace(send_request=send_request))
+    probe.set_workers(["a:1"])
+    await probe._measure_latency("a:1")
+    assert probe.get_latencies() == {"a:1": expected_s}

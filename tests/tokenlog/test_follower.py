@@ -59,6 +59,23 @@ async def test_commits_after_the_last_fetch_are_not_missed(store, monkeypatch):
         assert await leader.load_tokens(4) == [0, 1]
 
 
+async def test_each_fetch_appends_only_the_new_tokens_and_the_finish_reason(store, monkeypatch):
+    follower = LogFollower(store)
+    async with run_coordinator(store) as leader:
+        await run_checkpoint(leader, monkeypatch)
+        for entries in (
+            [create_entry(1), *create_tokens(1, 0, 3)],
+            create_tokens(1, 3, 5),
+            [SessionFinished(1, "stop")],
+        ):
+            await leader.commit_entries(*entries)
+            await follower.fetch_commits()
+        await leader.commit_entries(create_entry(2))  # A fetch may lack the last commit.
+        await follower.fetch_commits()
+    output = follower.sessions[1].output
+    assert (output.token_ids, output.finish_reason) == (list(range(5)), "stop")
+
+
 async def test_checkpoint_of_unfetched_tokens_makes_the_leader_read(store, monkeypatch):
     lagging, current = (LogFollower(store) for _ in range(2))
     async with run_coordinator(store) as leader:

@@ -18,6 +18,7 @@ from splitserve.tokenlog.records import DamagedRecordError
 from splitserve.tokenlog.store import LogStore, StoreError
 
 FETCH_INTERVAL_S = 0.1
+FETCH_INTERVAL_PER_SESSION_S = 1e-4  # A fetch visits every session, so many make it less frequent.
 IDLE_FETCH_INTERVAL_S = 0.5
 INDEX_PAGE_SIZE = 32  # Per group and fetch, which bounds the load on an active coordinator.
 
@@ -62,7 +63,10 @@ class Standby:
                     await self._send_requested_sessions(index, shadow)
             self._discount_weight_transfers()
             is_idle = follower.is_log_idle and self.is_ready
-            await asyncio.sleep(IDLE_FETCH_INTERVAL_S if is_idle else FETCH_INTERVAL_S)
+            interval_s = max(
+                FETCH_INTERVAL_S, FETCH_INTERVAL_PER_SESSION_S * len(follower.sessions)
+            )
+            await asyncio.sleep(IDLE_FETCH_INTERVAL_S if is_idle else interval_s)
 
     def _discount_weight_transfers(self) -> None:
         """Sending weights would delay any leader's probes, so it is no reason for a takeover."""

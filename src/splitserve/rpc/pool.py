@@ -14,6 +14,7 @@ from splitserve.rpc.tls import Credentials
 
 REFILL_INTERVAL_S = 0.5
 DIAL_INTERVAL_S = 0.005  # A burst of handshakes would stall the event loop.
+SPARE_DIAL_INTERVAL_S = 0.025  # Hundreds of refills would otherwise take half of a new term's CPU.
 
 
 class PooledEndpoint(Endpoint):
@@ -21,7 +22,7 @@ class PooledEndpoint(Endpoint):
         super().__init__(incoming_type, credentials)
         self._spares: dict[str, Connection] = {}
         self._connectors: dict[str, asyncio.Task[NoReturn]] = {}
-        self._dial_lock = asyncio.Lock()
+        self._dial_lock, self._spare_dial_lock = asyncio.Lock(), asyncio.Lock()
 
     def set_addresses(self, addresses: Collection[str]) -> None:
         """Keep spare connections to exactly these peers."""
@@ -58,6 +59,8 @@ class PooledEndpoint(Endpoint):
 
     async def _maintain_spare(self, address: str) -> NoReturn:
         while True:
+            async with self._spare_dial_lock:
+                await asyncio.sleep(SPARE_DIAL_INTERVAL_S)
             with contextlib.suppress(OSError):  # Whoever calls `connect` reports the peer.
                 connection = self._spares[address] = await self._dial_peer(address, RepliesOnly())
                 while connection.is_open and address in self._spares:

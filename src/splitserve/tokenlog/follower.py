@@ -39,6 +39,7 @@ class FollowedSession:
     prompt: bytes
     output: Segment
     written_at: float  # In log time.
+    compared_end: int = 0  # The follower's tail agrees with `output` up to this position.
 
     def copy_state(self) -> StoredSession | None:
         """Return None if the records contradict each other. A leader's load reports that."""
@@ -53,6 +54,14 @@ class FollowedSession:
             return False
         self.output.merge_segment(segment)
         return True
+
+    def follow_tail(self, segment: Segment) -> bool:
+        """Like `append_segment`, without comparing the tokens of earlier calls again."""
+        offset, length = self.compared_end - segment.start, len(segment.token_ids)
+        remainder = segment.slice_tokens(offset, length) if 0 < offset <= length else segment
+        if is_appended := self.append_segment(remainder):
+            self.compared_end = segment.start + length
+        return is_appended
 
 
 class LogFollower:
@@ -172,7 +181,7 @@ class LogFollower:
         missing_tags = []
         for segment in segments:
             session = self.sessions.get(segment.tag)
-            if session and session.append_segment(segment):
+            if session and session.follow_tail(segment):
                 session.written_at = log_time
             else:
                 missing_tags.append(segment.tag)
@@ -184,7 +193,7 @@ class LogFollower:
         reader, sessions = self._create_reader(), {}
         indexes = await reader.read_indexes(tags)
         prompts = await reader.read_prompts(
-            {t: indexes[t] for t in indexes.keys() - self.sessions.keys()}
+            {tag: index for tag, index in indexes.items() if tag not in self.sessions}
         )
         for tag, (header, output) in (await reader.read_session_records(list(indexes))).items():
             if session := self.sessions.get(tag):

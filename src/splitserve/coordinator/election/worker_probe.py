@@ -15,6 +15,8 @@ PROBE_INTERVAL_S = 0.25
 PROBE_TIMEOUT_S = 0.15  # Below TCP's retransmission timeout, so a lost packet counts as this.
 PROBED_WORKER_COUNT = 5
 SAMPLE_COUNT = 6
+# A process that gets this share of a core is not starved, and would wait for its core on any host.
+BUSY_CPU_SHARE = 0.6
 
 
 class WorkerProbe:
@@ -73,4 +75,7 @@ class WorkerProbe:
             return
         lateness_s = max(sent_at - due_at - (sent_cpu_s - idle_cpu_s), 0.0)
         round_trip_s = max(time.monotonic() - sent_at - (time.process_time() - sent_cpu_s), 0.0)
-        self._samples[address].append(min(lateness_s + round_trip_s, PROBE_TIMEOUT_S))
+        elapsed_s = time.monotonic() - due_at + delay_s
+        is_busy = time.process_time() - idle_cpu_s > BUSY_CPU_SHARE * elapsed_s
+        latency_s = 0.0 if is_busy else min(lateness_s + round_trip_s, PROBE_TIMEOUT_S)
+        self._samples[address].append(latency_s)

@@ -17,7 +17,9 @@ from splitserve.protocol.scheduler import (
 )
 
 READY_TIMEOUT_S = 20.0
-REPLACEMENT_DELAY_S = 0.3  # A new process's imports would compete with the takeover.
+# A new process's imports and sessions would compete with the takeover, which grows with the groups.
+REPLACEMENT_DELAY_S = 0.2
+REPLACEMENT_DELAY_PER_GROUP_S = 0.1
 FAILBACK_DELAY_S = RESTART_WINDOW_S  # So that moves never add up to a crash loop.
 
 
@@ -74,8 +76,10 @@ class ShadowPool:
             elif groups[index] != shadow.group:
                 shadow.group = groups[index]
                 self.send_message(index, shadow.group)
-        if self._get_time() >= self._removed_at + REPLACEMENT_DELAY_S:
-            for index in groups.keys() - self.shadows.keys():
+        delay_s = REPLACEMENT_DELAY_S + REPLACEMENT_DELAY_PER_GROUP_S * len(groups)
+        if self._get_time() >= self._removed_at + delay_s:
+            missing_indices = sorted(groups.keys() - self.shadows.keys())
+            for index in missing_indices[: max(len(self._unassigned), 1)]:
                 self._add_shadow(index, groups[index])
             while groups and self._unassigned:
                 self._unassigned.pop().close()
