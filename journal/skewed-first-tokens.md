@@ -47,11 +47,15 @@ waiting prompt sooner. It precedes the rule that lets the shortest prompt use ha
 | 20 to 30 | 5.0 → 3.4 | 16.7 → 14.7 | 2.0 → 0.7 | 7.8 → 8.9 | 231,000 → 249,000 |
 | 30 to 40, a frozen worker | 0.4 | 4.8 | 0.2 | 6.5 | 360,000 |
 | 40 to 50, a killed worker | 0.4 | 2.3 | 0.2 | 1.2 | 352,000 |
+| 50 to 60, a restarted worker | 0.4 | 3.6 | 0.2 | 1.5 | 348,000 |
 
 The first run was stopped after 30 s. The second one's longest gap was 181 ms, and 211 ms across a reconnection.
 
-**The target is met after the ramp-up, and missed with it.** Over 200 first turns of the ramp-up took more than 5 s, and
-a run of 310 s allows about 100.
+**The target is met after the ramp-up, and missed with it.** In each of the first three intervals, the first turns' p90
+exceeded 5 s. That is over 200 turns, and a run of 310 s allows about 100.
+
+Two groups cannot divide the documents, and a fault every 10 s keeps them degraded. With 400 clients, the pauses and
+all changes (6d05395), their first turns' p99 over 90 s was **38 s**. The longest of 248,769 gaps was 248 ms.
 
 ## What would meet it
 
