@@ -64,6 +64,8 @@ The write amplification is high, because a commit changes a few bytes in many pa
 most of their advantage in a large log, so the default size stays. A commit takes 2.0 to 2.5 ms of CPU
 per node at both log sizes.
 
+Votes now go to a redo log instead; see [journal-commit-cost.md](journal-commit-cost.md).
+
 With an idle leader, a node writes 0 bytes and uses 1% of a core. During a scrub of the 1.1 GB log, it
 uses 2.4%. A log of 18 GB was not tried.
 

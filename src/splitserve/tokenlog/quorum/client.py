@@ -103,7 +103,7 @@ class QuorumStore:
     async def read_ranges(
         self, ranges: Sequence[KeyRange], revision: int, confirm: bool = True
     ) -> list[list[Item]]:
-        """Two nodes confirm every read, whatever `confirm` is."""
+        """A quorum confirms every read, whatever `confirm` is."""
         if any(key_range.limit < 0 for key_range in ranges):
             raise ValueError("KeyRange.limit must not be negative")
 
