@@ -8,7 +8,8 @@ is drained, restarted and added. Last, the victim with the longest stall is froz
 
 "Stall" is the longest gap between two tokens from the fault to its end, and "Rejoin" the longest
 from then until every worker is healthy. "Plan" is `splitserve plan`'s figure for the worst victim.
-"Healthy" is the rate just before the fault, and "Down" the rate just before its end.
+"Healthy" is the rate just before the fault, and "Down" the rate just before its end. Only the
+first row has the steady rate, over 20 s. Later windows take 3 s, while disks still verify backups.
 """
 
 import asyncio
@@ -24,6 +25,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+import psutil
 
 from benchmarks import harness
 from splitserve.bench.checker import MAX_STALL_S
@@ -39,6 +41,7 @@ from splitserve.cluster.profiles import NVME_RATES, PROFILES
 ACTIONS = ("kill", "pause", "isolate", "corrupt")
 DEFAULT_DISK_SPEED = NVME_RATES.read_rate / 1e9
 RATE_WINDOW_S = 3.0
+STEADY_WINDOW_S = 20.0
 SETTLING_S = 1.0
 DISK_MEASUREMENT_S = 10.0  # Until the workers report the new rate.
 POLL_INTERVAL_S = 0.1
@@ -49,7 +52,8 @@ class Trial(NamedTuple):
     action: str
     fault: Fault
     disk_speed: float  # GB/s at full scale.
-    gauges: dict  # From before the fault.
+    gauges: dict  # These two are from before the fault.
+    stolen_cores: float  # By the host's other tenants, which lowers the rate.
 
 
 def scale_disk_rates(options, disk_speed):
@@ -112,14 +116,17 @@ class Scenario:
             write_json(paths.get_disk_rates_file(name), rates, durable=False)
 
     async def _start_trial(self, action, name):
-        await asyncio.sleep(SETTLING_S + RATE_WINDOW_S)
+        await asyncio.sleep(SETTLING_S)
+        stolen_s = psutil.cpu_times().steal
+        await asyncio.sleep(RATE_WINDOW_S)
+        stolen_cores = (psutil.cpu_times().steal - stolen_s) / RATE_WINDOW_S
         if self._disk_speed == DEFAULT_DISK_SPEED:  # Slower disks may keep the ring degraded.
             await self._wait_until_healthy()
         gauges = (await self._client.get_activity())["gauges"]
         logging.info("%s %s", action, name)
         recorded_action = "kill" if action == "reboot" else action
         fault = Fault(recorded_action, "worker", [name], None, False, self._run.history.get_time())
-        self.trials.append(Trial(action, fault, self._disk_speed, gauges))
+        self.trials.append(Trial(action, fault, self._disk_speed, gauges, stolen_cores))
         return fault
 
     async def _finish_trial(self, fault):
@@ -142,6 +149,7 @@ async def run_scenario(options, target, predictions, run):
     names, stalls = target.nodes_by_role["worker"], {}
     async with AsyncClient(target.urls) as client, run.apply_load(should_drain=False):
         scenario = Scenario(options, target, run, client)
+        await asyncio.sleep(STEADY_WINDOW_S)
         for index, action in zip(options.victims, itertools.cycle(options.actions)):
             stalls[index] = await scenario.inject_fault(action, names[index], options.duration)
         for index in options.reboots:
@@ -162,11 +170,12 @@ def summarize_trials(history, trials, predictions):
     def select_gaps(start_s, end_s):
         return gaps[(starts + gaps > start_s) & (starts < end_s)]
 
-    def measure_rate(end_s):
-        is_selected = (starts > end_s - RATE_WINDOW_S) & (starts + gaps < end_s)
+    def measure_rate(end_s, window_s=RATE_WINDOW_S):
+        is_selected = (starts > end_s - window_s) & (starts + gaps < end_s)
         return 1 / float(gaps[is_selected].mean()) if is_selected.any() else 0.0
 
-    for action, fault, disk_speed, gauges in trials:
+    for index, (action, fault, disk_speed, gauges, stolen_cores) in enumerate(trials):
+        healthy_window_s = RATE_WINDOW_S if index else STEADY_WINDOW_S
         rejoin_gaps = gaps[(starts >= fault.end_s) & (starts < fault.restored_s + SETTLING_S)]
         has_steady_state = action != "reboot" and disk_speed == DEFAULT_DISK_SPEED
         yield {
@@ -178,7 +187,8 @@ def summarize_trials(history, trials, predictions):
             "Downtime, s": fault.end_s - fault.start_s,
             "Rejoin, s": float(rejoin_gaps.max(initial=0)),
             "Restored, s": fault.restored_s - fault.end_s,
-            "Healthy, tokens/s": measure_rate(fault.start_s),
+            "Healthy, tokens/s": measure_rate(fault.start_s, healthy_window_s),
+            "Stolen cores": stolen_cores,
             "Down, tokens/s": measure_rate(fault.end_s) if has_steady_state else "",
             "Writes, GB/day": gauges["disk_write_bytes_per_day"] / 1e9,
         }

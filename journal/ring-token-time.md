@@ -70,3 +70,25 @@ of 0.5 with a target of 0.99 fits the optimum of every row but the second. The c
 
 The profile divides activations and the link rate by 25, but not these records. Compressing them would cost a real
 worker more CPU time than it saves on a 1 Gbit/s link.
+
+## Ten workers, every victim
+
+One run at 0ba917f, before workers sent a step's metadata ahead
+(`python -m benchmarks.ring_failover --workers 10 --duration 6 --reboots 4`). All 656,737 tokens equalled the reference.
+
+| Fault | Stalls, s | `plan`, s |
+|---|---|--:|
+| Crash | 0.75, 0.77, 0.79 | 0.8 |
+| Corrupted frames | 0.76, 0.80 | 0.8 |
+| Freeze | 0.82, 0.83, 0.85 | 0.8 |
+| Isolation | 0.85, 0.89 | 0.8 |
+| Freeze, with disks of 0.5 GB/s | 2.57 | 2.5 |
+| Drain, reboot and return | 0.25 | |
+
+**Silent faults miss the target of 0.8 s by up to 0.09 s.** Both neighbours read one layer, which takes 0.58 s, and
+silence takes about 0.08 s longer to detect than a closed connection. One of the eleven other rejoins stalled for 0.36 s.
+Not built: a worker has 36 MB left beside its 14 layers, 4 MB too little for the weights of both layers on disk. With
+them in memory, a failover would read only KV, and take 0.25 s less.
+
+**The rates missed their targets of 20 and 17 tokens/s.** Windows of 3 s gave 15.2 to 19.8 while healthy (median 17.1), and
+13.0 to 19.3 with one worker down (median 16.5). The run did not record stolen time, so the benchmark now does.
