@@ -64,3 +64,5 @@ token to its commit, so they include up to 10 ms of batching:
 - With five nodes, two that had lost the same write confirmed a wrong read. A read now needs a quorum, not two nodes.
 - The simulation counted a damaged directory as good once its copy was installed, and could then damage a second one.
   As documented, a directory now stays bad until its node votes again.
+- A review found that `--force-new-cluster` lost confirmed entries if its write failed. Closing the files flushed the
+  storage with the new history's empty index, which deleted every redo record. It now writes the rows without a storage.

@@ -1,6 +1,7 @@
 """Damage detection and erasure in real SQLite files."""
 
 import contextlib
+import errno
 import random
 import re
 import statistics
@@ -10,9 +11,11 @@ from collections import Counter
 import psutil
 import pytest
 
+from splitserve.errors import UserError
 from splitserve.tokenlog.catalog import Catalog
 from splitserve.tokenlog.keys import KeySpace
 from splitserve.tokenlog.quorum import blobs, directory
+from splitserve.tokenlog.quorum.database import Database
 from splitserve.tokenlog.quorum.directory import PAGE_SIZE, REDO_PAGE_SIZE, LogFiles, NodeDirectory
 from splitserve.tokenlog.quorum.integrity import DamageError, classify_errors
 from splitserve.tokenlog.quorum.maintenance import Maintenance
@@ -112,6 +115,23 @@ def test_lost_row_is_not_read_as_absent(files, key, statement):
         read_key(database, key)
     with pytest.raises(DamageError):
         list(database.rows.scan_items(b"", None))
+
+
+def test_failed_force_new_cluster_keeps_the_redo_log(files, tmp_path, monkeypatch):
+    def fail_write(database):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    storage = files.open_storage()
+    for key in KEYS[:3]:
+        commit_operations(storage, [Put(key, b"value")])
+    files.open_database()  # As in a crash, the rows are not flushed.
+    files.close()
+
+    with monkeypatch.context() as patch, pytest.raises(UserError, match="cannot write"):
+        patch.setattr(Database, "_commit_state", fail_write)
+        directory.force_new_history(NodeDirectory(tmp_path), "test")
+    directory.force_new_history(NodeDirectory(tmp_path), "test")
+    assert [item.key for item in files.open_database().rows.scan_items(b"", None)] == KEYS[:3]
 
 
 def test_deleted_values_and_their_cipher_keys_leave_all_files_within_a_minute(files, monkeypatch):

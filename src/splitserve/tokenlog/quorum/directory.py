@@ -249,7 +249,8 @@ def _read_intact_state(files: LogFiles) -> tuple[Database, DurableState, list[En
         return database, database.state, []
     revision = storage.database.state.applied.revision
     entries = [e for e in storage.take_recovered_entries() if e.position.revision > revision]
-    return storage.database, storage.state, entries
+    # After a failed write, an open storage would flush the caller's rows, and drop the redo log.
+    return files.open_database(), storage.state, entries
 
 
 @contextlib.contextmanager
