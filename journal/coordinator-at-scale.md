@@ -45,6 +45,9 @@ On the busy host, the coordinators deposed each other every few seconds, and del
 Only A has a figure of its own. The quiet run had an earlier form of E. **The busy host still flapped at 3,000 sessions
 with all five changes.** Its 15 vCPUs were nearly all in use, so the leader was probably starved as well as busy.
 
+At first E applied to every use of the probes. A busy standby then had a latency of 0, which is below any leader's, and a
+busy leader compared its scheduler nodes with workers at 0 ms. It now applies only where the leader itself is judged.
+
 ## What is left
 
 - **The main process has no single large cost.** In the quiet run, delivering committed tokens took 24% of its samples,

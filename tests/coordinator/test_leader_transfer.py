@@ -93,4 +93,6 @@ async def test_late_probe_counts_for_a_starved_process_but_not_for_a_busy_one(
     probe = worker_probe.WorkerProbe(SimpleNamespace(send_request=send_request))
     probe.set_workers(["a:1"])
     await probe._measure_latency("a:1")
-    assert probe.get_latencies() == {"a:1": expected_s}
+    assert probe.get_latencies(discounts_load=True) == {"a:1": expected_s}
+    # A busy standby must not look faster than the leader, nor the workers than a scheduler node.
+    assert probe.get_latencies() == {"a:1": pytest.approx(min(0.3 - cpu_s, 0.15))}

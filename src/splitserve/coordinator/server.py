@@ -209,7 +209,7 @@ class CoordinatorServer:
             self._get_status(),
             self._describe_startup_problem(),
             is_warming_up=not (self._term or (self._standby and self._standby.is_ready)),
-            worker_latencies=self._probe.get_latencies(),
+            worker_latencies=self._probe.get_latencies(discounts_load=True),
             cache_types=self._cache_types,
         )
 

@@ -49,7 +49,7 @@ class LeaderTransferMonitor:
         evidence = self._evidence
         while True:
             if self._is_active:
-                evidence.record_term_latencies(self._probe.get_latencies())
+                evidence.record_term_latencies(self._probe.get_latencies(discounts_load=True))
             else:
                 addresses = evidence.list_unreachable_workers(time.monotonic())
                 reaches_workers = await self._can_reach_any(addresses)

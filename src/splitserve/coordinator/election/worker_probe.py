@@ -5,7 +5,7 @@ import statistics
 import time
 from collections import defaultdict, deque
 from collections.abc import Sequence
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from splitserve.protocol.worker.connection import CheckLiveness
 from splitserve.rpc.connection import RemoteError
@@ -19,13 +19,18 @@ SAMPLE_COUNT = 6
 BUSY_CPU_SHARE = 0.6
 
 
+class _Sample(NamedTuple):
+    latency_s: float
+    is_busy: bool
+
+
 class WorkerProbe:
     """Every coordinator probes the same workers, so their latencies are comparable."""
 
     def __init__(self, endpoint: PooledEndpoint) -> None:
         self._endpoint = endpoint
         self._addresses: Sequence[str] = ()
-        self._samples = defaultdict[str, deque[float]](lambda: deque(maxlen=SAMPLE_COUNT))
+        self._samples = defaultdict[str, deque[_Sample]](lambda: deque(maxlen=SAMPLE_COUNT))
 
     def set_workers(self, addresses: Sequence[str]) -> None:
         stride = max(len(addresses) // PROBED_WORKER_COUNT, 1)
@@ -34,10 +39,17 @@ class WorkerProbe:
     def clear_samples(self) -> None:
         self._samples.clear()
 
-    def get_latencies(self) -> dict[str, float]:
-        """Return the mean seconds of the recent probes, by address."""
+    def get_latencies(self, *, discounts_load: bool = False) -> dict[str, float]:
+        """Return the mean seconds of the recent probes, by address.
+
+        With `discounts_load`, a probe counts as 0 if this process was busy. That lower bound suits
+        a judgement of this coordinator. As a baseline, it would make healthy nodes look slow.
+        """
         return {
-            address: statistics.fmean(self._samples[address])
+            address: statistics.fmean(
+                0.0 if discounts_load and sample.is_busy else sample.latency_s
+                for sample in self._samples[address]
+            )
             for address in self._addresses
             if len(self._samples[address]) == SAMPLE_COUNT
         }
@@ -77,5 +89,5 @@ class WorkerProbe:
         round_trip_s = max(time.monotonic() - sent_at - (time.process_time() - sent_cpu_s), 0.0)
         elapsed_s = time.monotonic() - due_at + delay_s
         is_busy = time.process_time() - idle_cpu_s > BUSY_CPU_SHARE * elapsed_s
-        latency_s = 0.0 if is_busy else min(lateness_s + round_trip_s, PROBE_TIMEOUT_S)
-        self._samples[address].append(latency_s)
+        latency_s = min(lateness_s + round_trip_s, PROBE_TIMEOUT_S)
+        self._samples[address].append(_Sample(latency_s, is_busy))
