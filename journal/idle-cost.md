@@ -10,6 +10,7 @@ matters more than the work in each.
 
 A `Ticker` slows a core's ticks after 3 s without activity, and any activity ends its sleep at once. Nothing changes
 while a session runs. A scheduler is also active during a recovery or a layer move, and while any worker or link is suspect.
+A worker is active until its dropped KV is zeroed. The first version missed that, and erased 2 MiB/s instead of 50.
 
 | Timer | Active | Idle |
 |---|--:|--:|

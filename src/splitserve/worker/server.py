@@ -159,6 +159,8 @@ class WorkerServer:
 
     def _handle_tick(self) -> None:
         self._dispatch_event(Tick())
+        if self._core.replica and self._core.replica.cache.has_dropped_data:
+            self._ticker.record_activity()  # Each tick erases only one batch.
         self._scrubber.handle_tick()
         if loader := self._storage.layer_loader:
             loader.handle_tick()

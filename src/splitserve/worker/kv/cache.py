@@ -192,6 +192,10 @@ class KvCache:
                 self._record_drop(block, generation)
         self.erase_dropped_data()
 
+    @property
+    def has_dropped_data(self) -> bool:
+        return bool(self._unerased_layers)
+
     def erase_dropped_data(self) -> None:
         """Zero one batch of dropped positions, except those that have become valid again."""
         remaining_bytes = ERASE_BATCH_BYTES
