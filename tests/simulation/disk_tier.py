@@ -78,9 +78,9 @@ class TierWorkerMixin:
             self._tier.delete_files()
 
     def attach_pool(self, handle):
-        async def read_full_pages(layers, block):
-            pages, size = {i: cache.read_page(i, block) for i in layers}, cache.layout.block_size
-            return {i: page.data for i, page in pages.items() if page and page.token_count == size}
+        async def read_block(layers, block, token_count):
+            pages = {i: page for i in layers if (page := cache.read_page(i, block))}
+            return {i: page.data for i, page in pages.items() if page.token_count >= token_count}
 
         def is_disk_busy():
             layers = self.core.layers
@@ -89,7 +89,7 @@ class TierWorkerMixin:
         self._tier.detach_pool()
         super().attach_pool(handle)
         cache = self.core.replica.cache
-        self._tier.attach_pool(TierPool(cache, self.core.layers, read_full_pages, is_disk_busy))
+        self._tier.attach_pool(TierPool(cache, self.core.layers, read_block, is_disk_busy))
 
     def dispatch_event(self, event):
         super().dispatch_event(event)

@@ -55,8 +55,17 @@ def test_follow_up_loads_its_conversation(world, gateway, turns, fault):
             world.kill_worker(worker.worker_id, downtime_s=0.1)
     world.engine.run_for(5)
     scheduled_count = world.sum_counter("scheduled_tokens")
-    assert [count_cached_tokens(gateway, turn) for turn in turns[:3]] == [STORED_COUNT] * 3
+    assert min(count_cached_tokens(gateway, turn) for turn in turns[:3]) >= STORED_COUNT
     assert world.sum_counter("scheduled_tokens") - scheduled_count < 3 * 2 * BLOCK_SIZE
+
+
+def test_follow_up_loads_the_partial_last_block(world, gateway):
+    turn = gateway.start_turn(gateway.draw_tokens(STORED_COUNT), 4)
+    gateway.wait_for_turns([turn])
+    world.engine.run_for(2)
+    gateway.wait_for_turns([gateway.start_turn(gateway.draw_tokens(127), 1)])
+    assert count_cached_tokens(gateway, turn) == STORED_COUNT + 3
+    assert world.sum_counter("loaded_tokens") == STORED_COUNT + 3
 
 
 def test_conversation_that_was_only_in_memory_at_a_takeover_is_saved(world, gateway, monkeypatch):

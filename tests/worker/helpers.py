@@ -23,7 +23,9 @@ async def run_step(client, chain=CHAIN, tokens=TOKENS, start=0):
 
 def add_block_keys(chain):
     """Blocks of equal depth get equal keys."""
-    return [KeyedBlock(item, depth.to_bytes(BLOCK_KEY_SIZE)) for depth, item in enumerate(chain)]
+    return [
+        KeyedBlock(item, {16: depth.to_bytes(BLOCK_KEY_SIZE)}) for depth, item in enumerate(chain)
+    ]
 
 
 async def send_tier_command(client, command):

@@ -9,7 +9,13 @@ import pytest
 
 from splitserve.protocol.worker.blocks import DropBlocks
 from splitserve.protocol.worker.layers import SetKvPool
-from splitserve.protocol.worker.tier import EraseChains, LoadChain, SaveChain
+from splitserve.protocol.worker.tier import (
+    BLOCK_KEY_SIZE,
+    EraseChains,
+    KeyedBlock,
+    LoadChain,
+    SaveChain,
+)
 from splitserve.worker.tier.store import MIN_FREE_BYTES, TIER_DIRECTORY
 from tests.helpers import flip_bit, wait_until
 from tests.worker.core_harness import create_chain, decode_states, list_keys
@@ -117,6 +123,21 @@ async def test_loaded_blocks_give_the_same_token_at_other_indices(start_worker):
     assert lengths == [16, 16, 16, 0]
     assert await run_step(client, NEW_CHAIN, start=48) == expected
     assert (await send_tier_command(client, EraseChains(3, [], lists_tags=True))).tags == [7]
+
+
+@pytest.mark.parametrize(("saved_count", "expected_count"), [(6, 6), (10, 0)])
+async def test_partial_block_is_loaded_up_to_its_key(start_worker, saved_count, expected_count):
+    def add_prefix_keys(chain, token_count):
+        keys = {count: bytes([count]) * BLOCK_KEY_SIZE for count in range(2, token_count + 1, 2)}
+        return [*add_block_keys(chain[:3]), KeyedBlock(chain[3], keys)]
+
+    client = await prepare_worker(await start_worker())
+    expected = await run_step(client)  # The last block has 8 tokens.
+    await send_tier_command(client, SaveChain(1, 7, add_prefix_keys(CHAIN, saved_count)))
+    client.send_message(DropBlocks(list_keys(CHAIN)))
+    reply = await send_tier_command(client, LoadChain(2, add_prefix_keys(NEW_CHAIN, 16)))
+    assert decode_states(reply.block_states)[NEW_CHAIN[3].block][1] == expected_count
+    assert await run_step(client, NEW_CHAIN, start=48 + expected_count) == expected
 
 
 async def test_block_with_another_header_is_not_saved(start_worker):

@@ -90,7 +90,7 @@ class Storage:
         self.layer_loader = LayerLoader(
             layers, cache, self._device, self._runner, self._weights, *stores
         )
-        read_pages, blocks = self.layer_loader.pager.read_full_pages, self.directory.blocks
+        read_pages, blocks = self.layer_loader.pager.read_block, self.directory.blocks
         pool = TierPool(cache, layers, read_pages, lambda: blocks.has_urgent_load)
         self.directory.tier.attach_pool(pool)
 

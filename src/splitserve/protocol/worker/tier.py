@@ -9,15 +9,17 @@ from splitserve.protocol.worker.blocks import BlockHeader
 
 BLOCK_KEY_SIZE = 32
 
+BlockKey = Annotated[bytes, msgspec.Meta(min_length=BLOCK_KEY_SIZE, max_length=BLOCK_KEY_SIZE)]
+
 
 class KeyedBlock(Record, frozen=True):
     header: BlockHeader
-    # A digest of all that determines the block's KV. It is opaque to the worker.
-    key: Annotated[bytes, msgspec.Meta(min_length=BLOCK_KEY_SIZE, max_length=BLOCK_KEY_SIZE)]
+    # By a count of leading tokens: a digest of all that determines their KV, opaque to the worker.
+    keys: Annotated[dict[Annotated[int, msgspec.Meta(gt=0)], BlockKey], msgspec.Meta(min_length=1)]
 
 
 class SaveChain(Message):
-    """Store the full pages of `blocks` under their keys, until session `tag` is erased."""
+    """Store the longest keyed prefix of each of `blocks`, until session `tag` is erased."""
 
     request_id: int
     tag: Unsigned
@@ -25,7 +27,7 @@ class SaveChain(Message):
 
 
 class LoadChain(Message):
-    """Fill `blocks` with the stored pages, in order, up to the first key that is missing."""
+    """Give each of `blocks` its longest stored prefix, up to the first that is not full."""
 
     request_id: int
     blocks: list[KeyedBlock]

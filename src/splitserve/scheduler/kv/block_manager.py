@@ -175,9 +175,11 @@ class BlockManager:
         self._acquire_blocks(chain)
         self._release_blocks(chain)
 
-    def compute_keys(self, cache_scope: str, chain: list[Block]) -> list[KeyedBlock]:
-        min_valid = self.generations.min_valid
-        return compute_block_keys(self._model_fingerprint, cache_scope, min_valid, chain)
+    def compute_keys(
+        self, cache_scope: str, chain: list[Block], token_count: int
+    ) -> list[KeyedBlock]:
+        scope = self._model_fingerprint, cache_scope, self.generations.min_valid
+        return compute_block_keys(scope, chain, token_count, self._block_size)
 
     def list_blocks(self) -> list[Block]:
         return [block for blocks in self._blocks_by_tag.values() for block in blocks]

@@ -4,6 +4,7 @@ Both hold after a rollback of the token log, which repeats terms and tags.
 See journal/kv-identity.md.
 """
 
+import math
 from collections.abc import Iterable
 
 import msgspec
@@ -14,6 +15,7 @@ from splitserve.protocol.worker.tier import BLOCK_KEY_SIZE, KeyedBlock
 from splitserve.scheduler.sequence import Block, Sequence
 
 CONTENT_DIGEST_SIZE = 16
+KEYS_PER_BLOCK = 8  # The disk tier stores a partial block up to the end of its last key.
 GENERATION_OFFSET_BITS = 39  # Half of a term's ids, which leaves as many for its allocations.
 
 
@@ -34,18 +36,25 @@ def hash_content(inputs_digest: bytes, ancestors: Iterable[Block]) -> bytes:
 
 
 def compute_block_keys(
-    model_fingerprint: str, cache_scope: str, min_valid_generation: int, chain: Iterable[Block]
+    scope: tuple[str, str, int], chain: Iterable[Block], token_count: int, block_size: int
 ) -> list[KeyedBlock]:
-    """Name full blocks for the disk tier, by all tokens up to their end. `chain` starts at a root.
+    """Name prefixes of the first `token_count` tokens of `chain`, which starts at a root.
 
-    An invalidation raises `min_valid_generation`, so no later key matches KV that may be wrong.
+    `scope` is the model fingerprint, the cache scope and the minimum valid generation. An
+    invalidation raises the last, so no later key matches KV that may be wrong.
     """
-    scope = model_fingerprint, cache_scope, min_valid_generation
     hasher = blake3(msgspec.msgpack.encode(scope))
     keyed_blocks = []
+    stride = block_size // math.gcd(block_size, KEYS_PER_BLOCK)
     for block in chain:
-        hasher.update(msgspec.msgpack.encode(block.tokens.tobytes()))
-        keyed_blocks.append(KeyedBlock(block.header, hasher.digest(BLOCK_KEY_SIZE)))
+        keys, length = {}, min(token_count - block.depth * block_size, len(block.tokens))
+        for end in range(stride, length + 1, stride):
+            hasher.update(block.tokens[end - stride : end].tobytes())
+            keys[end] = hasher.digest(BLOCK_KEY_SIZE)
+        if keys:
+            keyed_blocks.append(KeyedBlock(block.header, keys))
+        if length < block_size:
+            break
     return keyed_blocks
 
 

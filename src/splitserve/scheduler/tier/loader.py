@@ -26,7 +26,7 @@ class ChainLoader:
     def start_load(
         self, sequence: Sequence, cached_count: int, handle_end: Callable[[int | None], None]
     ) -> bool:
-        """Load the full blocks after `cached_count` tokens. Return False if there are too few.
+        """Load the blocks after `cached_count` tokens. Return False if too few are full.
 
         `handle_end` gets the number of loaded tokens, or None if the sequence has stopped.
         """
@@ -41,14 +41,14 @@ class ChainLoader:
                 handle_end(None)
 
         block_size = self._inventory.block_size
-        chain = sequence.blocks[: (len(sequence.tokens) - 1) // block_size]
+        chain, token_count = list(sequence.blocks), len(sequence.tokens) - 1
         start = cached_count // block_size
-        if len(chain) - start < MIN_LOADED_BLOCKS or not self._client.has_workers:
+        if token_count // block_size - start < MIN_LOADED_BLOCKS or not self._client.has_workers:
             return False
         for block in chain[start:]:
             block.set_loading(True)
         self.running_count += 1
-        blocks = self._blocks.compute_keys(sequence.cache_scope, chain)[start:]
+        blocks = self._blocks.compute_keys(sequence.cache_scope, chain, token_count)[start:]
         build_command = partial(LoadChain, blocks=blocks)
         self._client.broadcast_request(build_command, self.running_count, finish_load)
         return True

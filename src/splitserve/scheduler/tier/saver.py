@@ -11,7 +11,7 @@ from itertools import takewhile
 
 from splitserve.clock import Clock
 from splitserve.placement.layout import Placement
-from splitserve.protocol.worker.tier import SaveChain
+from splitserve.protocol.worker.tier import KeyedBlock, SaveChain
 from splitserve.scheduler.kv.block_manager import BlockManager
 from splitserve.scheduler.sequence import Block, Sequence
 from splitserve.scheduler.tier.client import TierClient
@@ -26,7 +26,10 @@ class _Chain:
     tag: int
     cache_scope: str
     blocks: list[Block]  # The full ones.
+    token_count: int
     due_at: float
+    # Never pinned, so that its session can continue in place. If it is evicted, it is recomputed.
+    partial_block: Block | None = None
     is_pinned: bool = False
     is_sent: bool = False
 
@@ -54,10 +57,17 @@ class ChainSaver:
     def add_sequence(self, sequence: Sequence) -> None:
         """Queue the save of a stopped sequence, which must not have released its blocks yet."""
         self.discard_chain(sequence.tag)
-        blocks = sequence.blocks[: (len(sequence.tokens) - 1) // self._block_size]
+        token_count = len(sequence.tokens) - 1
+        blocks = sequence.blocks[: token_count // self._block_size]
         if len(blocks) >= MIN_LOADED_BLOCKS and self._client.has_workers:
-            due_at = self._clock.now + self._clock.timeouts.tier_save_delay_s
-            self._chains[sequence.tag] = _Chain(sequence.tag, sequence.cache_scope, blocks, due_at)
+            self._chains[sequence.tag] = _Chain(
+                sequence.tag,
+                sequence.cache_scope,
+                blocks,
+                token_count,
+                due_at=self._clock.now + self._clock.timeouts.tier_save_delay_s,
+                partial_block=next(iter(sequence.blocks[len(blocks) :]), None),
+            )
 
     def expedite_save(self, tag: int) -> None:
         """Save a preempted sequence first, because its blocks are the next to be evicted."""
@@ -101,12 +111,18 @@ class ChainSaver:
             if not chain.is_sent:
                 chain.is_sent = True
                 self._running_count += 1
-                blocks = self._blocks.compute_keys(chain.cache_scope, _list_valid_blocks(chain))
                 self._client.broadcast_request(
-                    partial(SaveChain, tag=chain.tag, blocks=blocks),
+                    partial(SaveChain, tag=chain.tag, blocks=self._compute_keys(chain)),
                     MAX_RUNNING_SAVES,
                     partial(self._finish_save, chain),
                 )
+
+    def _compute_keys(self, chain: _Chain) -> list[KeyedBlock]:
+        blocks = _list_valid_blocks(chain)
+        last = chain.partial_block
+        if last and last.lookup_key and last.depth == len(blocks):
+            blocks.append(last)
+        return self._blocks.compute_keys(chain.cache_scope, blocks, chain.token_count)
 
     def _add_recovered_chains(self) -> None:
         """Queue what an earlier scheduler may not have saved. Workers skip the stored blocks."""
@@ -118,7 +134,8 @@ class ChainSaver:
             blocks = leaf.list_chain()
             if len(blocks) >= MIN_LOADED_BLOCKS and (root_key := blocks[0].lookup_key):
                 cache_scope, _ = root_key
-                chains[tag] = _Chain(tag, str(cache_scope), blocks, due_at=0.0)
+                token_count = len(blocks) * self._block_size
+                chains[tag] = _Chain(tag, str(cache_scope), blocks, token_count, due_at=0.0)
         self._chains = chains | self._chains
 
     def _finish_save(self, chain: _Chain) -> None:

@@ -55,17 +55,19 @@ class Pager:
         for layer in range(self.cache.layout.layer_count):
             self._lose_pages(layer, self._pages.list_absent_blocks(layer))
 
-    async def read_full_pages(self, layers: Iterable[int], block: int) -> dict[int, bytes]:
-        """Return a block's full pages as they are now, by layer.
+    async def read_block(
+        self, layers: Iterable[int], block: int, token_count: int
+    ) -> dict[int, bytes]:
+        """Return a block's pages of at least `token_count` tokens as they are now, by layer.
 
         A page that is partly in memory and partly in its slot is omitted.
         """
-        pages, block_size = self._pages, self.cache.layout.block_size
+        pages = self._pages
         contents, checksums = {}, {}
         for layer in layers:
-            if pages.absent_lengths[layer, block] == block_size:
+            if pages.absent_lengths[layer, block] >= token_count:
                 checksums[layer] = int(pages.slot_checksums[layer, block])
-            elif (page := self.cache.read_page(layer, block)) and page.token_count == block_size:
+            elif (page := self.cache.read_page(layer, block)) and page.token_count >= token_count:
                 contents[layer] = page.data
         stored = await self._read_slots({i: [int(pages.slots[i, block])] for i in checksums})
         for layer, (data,) in stored.items():

@@ -158,17 +158,19 @@ class KvCache:
             self.table.assign_header(header)
         self._append_tokens(range(*payload.layers), payload.ranges, payload.data)
 
-    def write_full_pages(self, header: BlockHeader, contents: Mapping[int, bytes]) -> None:
-        """Complete the hosted pages of a block. `contents` has a `Page.data` for each layer."""
+    def write_pages(
+        self, header: BlockHeader, contents: Mapping[int, bytes], token_count: int
+    ) -> None:
+        """Extend a block's hosted pages to `token_count`. `contents` has `Page.data` by layer."""
         table, block = self.table, header.block
         table.assign_header(header)
-        if table.headers.get(block) != header:
+        if table.headers.get(block) != header or token_count > table.block_size:
             return
-        extents = np.array([(block, 0, table.block_size)], np.int32)
+        extents = np.array([(block, 0, token_count)], np.int32)
         for layer in table.hosted_layers.intersection(contents):
-            if table.pages.valid_lengths[layer, block] < table.block_size:
+            if table.pages.valid_lengths[layer, block] < token_count:
                 table.pages.clear_pages(layer, block)
-                self._storage.write_kv_page(layer, block, contents[layer], table.block_size)
+                self._storage.write_kv_page(layer, block, contents[layer], token_count)
                 table.extend_blocks(range(layer, layer + 1), extents)
 
     def copy_blocks(self, copies: Iterable[BlockCopy]) -> None:

@@ -6,6 +6,7 @@ from concurrent.futures import Executor
 from functools import partial
 from typing import NamedTuple, TypeVar
 
+from splitserve.protocol.worker.blocks import BlockHeader
 from splitserve.protocol.worker.tier import EraseChains, KeyedBlock, LoadChain, SaveChain, TierReply
 from splitserve.protocol.worker.unions import TierCommand
 from splitserve.worker.core import TICK_INTERVAL_S
@@ -23,8 +24,14 @@ _Result = TypeVar("_Result")
 class TierPool(NamedTuple):
     cache: KvCache
     layers: LayerSet
-    read_full_pages: Callable[[list[int], int], Awaitable[Pages]]  # By layers and block.
+    read_block: Callable[[list[int], int, int], Awaitable[Pages]]  # As `Pager.read_block`.
     is_disk_busy: Callable[[], bool]  # With an urgent load of layers.
+
+
+class _BlockPrefix(NamedTuple):
+    header: BlockHeader
+    token_count: int
+    key: bytes
 
 
 class DiskTier:
@@ -96,11 +103,12 @@ class DiskTier:
         pool.cache.schedule_change(finish_command, [])  # It follows the deferred writes.
 
     async def _save_chain(self, pool: TierPool, command: SaveChain) -> None:
+        blocks = [_BlockPrefix(block.header, *max(block.keys.items())) for block in command.blocks]
         # Before the lock, so that a later `EraseChains` finds the chain.
-        add_chain = partial(self._store.add_chain, command.tag, [b.key for b in command.blocks])
+        add_chain = partial(self._store.add_chain, command.tag, [b.key for b in blocks])
         stored_layers = await self._run_blocking(add_chain)
         async with self._save_lock:
-            for block, layers in zip(command.blocks, stored_layers, strict=True):
+            for block, layers in zip(blocks, stored_layers, strict=True):
                 if pool.cache.table.hosted_layers.issubset(layers):
                     continue
                 await _wait_for_disk(pool)
@@ -108,12 +116,13 @@ class DiskTier:
                 if pages.keys() - layers:
                     await self._run_blocking(partial(self._store.write_block, block.key, pages))
 
-    async def _load_chain(self, pool: TierPool, blocks: list[KeyedBlock]) -> None:
-        if not blocks or not self._store.may_have_block(blocks[0].key):
+    async def _load_chain(self, pool: TierPool, chain: list[KeyedBlock]) -> None:
+        if not chain or not any(map(self._store.may_have_block, chain[0].keys.values())):
             return  # A new prompt does not wait for the disk.
         block_bytes = max(len(pool.layers.hosted), 1) * pool.cache.layout.page_bytes
         batch_size = max(READ_BATCH_BYTES // block_bytes, 1)
         async with self._load_lock:
+            blocks = await self._run_blocking(partial(self._find_stored_prefixes, chain))
             for start in range(0, len(blocks), batch_size):
                 await _wait_for_disk(pool)
                 keys = [block.key for block in blocks[start : start + batch_size]]
@@ -122,6 +131,17 @@ class DiskTier:
                     await _write_pages(pool, blocks[index], pages)
                 if len(contents) < len(keys):
                     return
+
+    def _find_stored_prefixes(self, chain: list[KeyedBlock]) -> list[_BlockPrefix]:
+        """Return the longest one of each block, up to the first that is incomplete."""
+        prefixes = []
+        for block in chain:
+            counts = [count for count, key in block.keys.items() if self._store.has_block(key)]
+            if token_count := max(counts, default=0):
+                prefixes.append(_BlockPrefix(block.header, token_count, block.keys[token_count]))
+            if token_count < max(block.keys):
+                break
+        return prefixes
 
     async def _run_blocking(self, function: Callable[[], _Result]) -> _Result:
         return await asyncio.wrap_future(self._executor.submit(self._access_store, function))
@@ -144,22 +164,23 @@ async def _wait_for_disk(pool: TierPool) -> None:
         await asyncio.sleep(TICK_INTERVAL_S)
 
 
-async def _read_pages(pool: TierPool, block: KeyedBlock) -> Pages:
-    """Return the full pages that the pool has under the block's header."""
+async def _read_pages(pool: TierPool, block: _BlockPrefix) -> Pages:
+    """Return the pages that the pool has under the block's header, with all of the prefix."""
     table, index = pool.cache.table, block.header.block
     pages: dict[int, bytes] = {}
     for layers in _split_layers(pool, table.hosted_layers):
         await asyncio.sleep(0)
         if table.headers.get(index) == block.header:
-            pages.update(await pool.read_full_pages(layers, index))
+            pages.update(await pool.read_block(layers, index, block.token_count))
     return pages
 
 
-async def _write_pages(pool: TierPool, block: KeyedBlock, pages: Pages) -> None:
+async def _write_pages(pool: TierPool, block: _BlockPrefix, pages: Pages) -> None:
     cache, header = pool.cache, block.header
     for layers in _split_layers(pool, pages):
         chunk = {layer: pages[layer] for layer in layers}
-        cache.schedule_change(partial(cache.write_full_pages, header, chunk), [header.block])
+        write_chunk = partial(cache.write_pages, header, chunk, block.token_count)
+        cache.schedule_change(write_chunk, [header.block])
         await asyncio.sleep(0)
     # A layer on disk has memory for few pages, and each tick updates `congested_layers`.
     while len(pool.layers.targets) < len(pool.layers.hosted):

@@ -27,7 +27,7 @@ _CHAIN_SUFFIX = ".chain"
 _PARTIAL_NAME = "partial"
 _BLOCK_NAME = re.compile(r"((?:[0-9a-f]{2})+)\.([1-9a-f][0-9a-f]*)")  # The key and the layer mask.
 
-Pages = Mapping[int, bytes]  # Full pages of one block, by layer.
+Pages = Mapping[int, bytes]  # The pages of one block, by layer.
 
 
 class ChainStore:
@@ -66,6 +66,10 @@ class ChainStore:
     def may_have_block(self, key: bytes) -> bool:
         """Return False if `key` is known to be absent. It does no I/O, and is thread-safe."""
         return not self._is_open or key in self._layer_masks
+
+    def has_block(self, key: bytes) -> bool:
+        self._open_directory()
+        return key in self._layer_masks
 
     def add_chain(self, tag: int, keys: Sequence[bytes]) -> list[list[int]]:
         """Make `keys` the chain of `tag`, unless it has them. Return their stored layers."""
