@@ -42,6 +42,33 @@ On a ring of six with 30 conversations, no token was wrong either. The killed wo
 the first token took 6.6 s at p95 of 40 follow-ups. In that run, a load shared the disk with the promotion of
 backups, and could time out during it. It now waits for the promotion, and so does its timeout. That was not measured.
 
+## A wrong first result
+
+The first full run, with 120 conversations, gave 14 tokens/s. The answers were then so slow that 25 ran at once and
+filled the pool, and the first token took 22 s at p95. The guess was a slow attention kernel. The cause was the other
+work on the host: each `large-kv` token reads 80 MB of KV, so this profile needs the whole memory bandwidth, even on
+cores of its own. The same arrival rate on a quiet host gave 38 tokens/s.
+
+## The partial last block
+
+Only full blocks were stored, so a follow-up recomputed 128 tokens on average before its 30 new ones.
+
+| Option | Outcome |
+|---|---|
+| One key for the exact tokens of the partial block | Not built. A follow-up does not know where the previous turn ended, and asking the workers costs a round trip |
+| A key for each eighth of a block (chosen) | The load lists all keys of the prompt, and a worker takes the longest that it has. That adds about 6 kB to the command |
+
+One run each on a quiet 32-core host, with the same seed, 48 conversations, 1.4 follow-ups a second and a killed worker.
+Their tokens were not compared with the reference.
+
+| Stored | Prompt rows per follow-up | First token, median, s | p95, s | Tokens/s, median | Slowest | Worst stall, ms | Files, GB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Full blocks | 123 | 0.44 | 0.80 | 38.0 | 31.7 | 94 | 16.2 |
+| The partial block too | 46 | 0.38 | 0.78 | 40.9 | 36.8 | 69 | 17.0 |
+
+The p95 barely moved, because it is set by follow-ups that arrive together and queue for the disk. One load takes 0.19 s
+at the profile's rate, and an unqueued first token 0.31 to 0.42 s.
+
 ## Not solved
 
 A ring loads a conversation into its backups on disk too, one block per tick, before the session starts. That keeps

@@ -32,6 +32,9 @@ the one before it.
 The perplexities cover 2,040 tokens, and differ by 0.12% at most, which says only that the loss is small. The times
 are noisy: quantizing only the keys should not cost more than quantizing both. No larger model was measured.
 
+The benchmark now measures sessions and speed through the HTTP API, and no longer the mixed types. In three alternating
+runs at ed7764b, q8_0 ran 63 chats instead of 33, read a prompt 3% more slowly, and decoded as fast within the noise.
+
 The new branches cost float16 nothing measurable. This is the least CPU time of attention at position 7,000, over
 three alternating runs:
 

@@ -130,7 +130,7 @@ first token. The first column includes faults. The second is from a separate rin
 | Follow-ups sent | 1,841 | 184 | 185 |
 
 The drop from 603 s is not evidence of a faster prefill, because the later runs decoded far less meanwhile: **nearly
-every follow-up waits until the burst ends. This is open.** It first looked like a regression, but the early follow-ups
+every follow-up waits until the burst ends.** [prefill-order.md](prefill-order.md) has the fix. It first looked like a regression, but the early follow-ups
 at e74a368 waited too, and were all released together after 133 s, just after the first power loss.
 
 The prefill queue's priority is the arrival time plus `PREFILL_AGING_S` (2 ms) per pending token. A request therefore
