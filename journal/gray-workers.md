@@ -35,6 +35,12 @@ to be detected, and then three reads per neighbour. At full load its queue also 
 fifth second had 14.4 tokens/s, against 18.6 with that worker dead. The depth now stays at least at its default until
 the old route is empty. Restoring the depth from before the fault instead gained nothing in the test.
 
+That last layer was kept so that the worker stayed measured. But it takes as long as a whole stage: six sessions had
+36 to 38 tokens/s instead of 41, and once hops became cheaper, the test's 90% failed. A device that is over six times
+slower now leaves the route, and probe steps run through its own layers, which it keeps in memory. The sessions have
+40 to 42 tokens/s, and the layers are back 3 s after the recovery. The factor of six is not tuned: there, the device
+adds about 2% to the capacity of eight workers, and 8% to an unloaded token time.
+
 A recovered worker could stay marked as slow for ever: with a fixed cost of 4 ms per stage, its short stage looked
 2.1 times slower. A degradation now also ends once the device is 1.3 times faster than recorded, and a fixed cost can
 explain the rest. By calculation that still fails if about two thirds of a stage's time are fixed. A periodic retry

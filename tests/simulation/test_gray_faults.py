@@ -118,6 +118,20 @@ def test_loaded_ring_recovers_its_rate_as_soon_as_a_slow_worker_is_unloaded():
     assert early_rate > 0.9 * users.measure_load(1).mean_rate
 
 
+def test_very_slow_device_stays_off_the_route_and_returns_soon_after_its_recovery():
+    world = TimedRingWorld(Ring(8, PROFILE.session_count, BackupLayout.MIXED))
+    world.wait_until_healthy()
+    world.clients = [Users(world, session_count=2)]
+    world.engine.run_for(WARM_UP_S)
+    inject_gray_fault(world, 3, "slow:10")
+    world.engine.run_for(SETTLING_S)
+    for _ in range(20):  # Longer than a degradation lasts without a measurement.
+        world.engine.run_for(1)
+        assert 3 not in world.get_mover().route
+    heal_gray_faults(world)
+    world.wait_until(lambda: 3 in world.get_mover().route, "the layers do not return", 5)
+
+
 def test_small_network_delay_moves_no_layers():
     world = TimedRingWorld(Ring(7, PROFILE.session_count, BackupLayout.MIXED))
     world.wait_until_healthy()

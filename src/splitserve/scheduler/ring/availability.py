@@ -20,6 +20,8 @@ MIN_PENALTY_S = 0.5  # Less downtime than this, such as a few false suspicions, 
 MAX_PENALTY_PER_FAILURE_S = 5.0
 PENALTY_HALF_LIFE_S = 30.0
 HOLD_DOWN_FACTOR = 2
+# A slower device would take a whole stage's time for a layer or two. See journal/gray-workers.md.
+MAX_SLOWDOWN = 6
 
 
 @dataclass(slots=True)
@@ -115,11 +117,15 @@ class AvailabilityTracker:
             self._pauses.record_silence(worker_id, silence_s)
             if silence_s > self._pauses.get_promotion_delay():
                 levels[worker_id] = max(levels[worker_id], Availability.STALLED)
-        # A slow device only gets fewer layers, but any stage would pay for a slow network.
         if all(level is Availability.AVAILABLE for level in levels.values()):
-            for worker_id in filter(self._degradation.is_network_avoided, levels):
+            for worker_id in filter(self._is_too_slow, levels):
                 levels[worker_id] = Availability.DRAINING
         return levels
+
+    def _is_too_slow(self, worker_id: int) -> bool:
+        """Fewer layers help a slow device up to a point, but any stage pays for a slow network."""
+        slowdown = self._degradation.get_slowdown(worker_id)
+        return slowdown > MAX_SLOWDOWN or self._degradation.is_network_avoided(worker_id)
 
     def _classify_worker(self, role: UpdateMember, reported_ids: Collection[int]) -> Availability:
         health = self._detector.get_health(role.worker_id)

@@ -15,7 +15,7 @@ from splitserve.placement.ring import (
     normalize_rates,
 )
 from splitserve.placement.routes import WorkerRoute, list_stages
-from splitserve.placement.topology import ReplicaId
+from splitserve.placement.topology import ReplicaId, Route
 from splitserve.protocol.scheduler import Health, UpdateMember
 from splitserve.protocol.worker.layers import AssignLayers
 from splitserve.protocol.worker.reports import Report
@@ -89,6 +89,14 @@ class RingController(RouteController):
         is_current = self._confirm_assignment(worker_id, report)
         return is_current and self._replicas.record_residency(worker_id, report.residency)
 
+    def take_probe_routes(self, router: Router) -> list[Route]:
+        """Probe each slow device that has no layer on the route, to notice its recovery."""
+        route = self.mover.route
+        slow_ids = [i for i in self._views if self._degradation.get_slowdown(i) > 1]
+        if not (route and slow_ids and self._degradation.start_probes_if_due(router)):
+            return []
+        return [self._build_probe_route(route, i) for i in slow_ids if i not in route]
+
     @property
     def is_moving(self) -> bool:
         return self.mover.is_moving
@@ -150,6 +158,14 @@ class RingController(RouteController):
         self._router_state = route, outage, live_ids
         loaded = (ReplicaId(i, shard) for i in live_ids for shard in self._views[i].loaded)
         return FixedRouter(route, outage, frozenset(loaded))
+
+    def _build_probe_route(self, route: WorkerRoute, worker_id: int) -> Route:
+        view = self._views[worker_id]
+        shards = view.loaded.intersection(view.assignment.served)
+        return tuple(
+            ReplicaId(worker_id if shard in shards else owner, shard)
+            for shard, owner in enumerate(route)
+        )
 
     def _confirm_assignment(self, worker_id: int, report: Report) -> bool:
         """Return whether `report` reflects the worker's last assignment, or else repeat that."""
