@@ -139,6 +139,13 @@ def create_world(group_count, ring_size):
     return TimedRingWorld(ring, overhead_ms=1000 * OVERHEAD_S, group_count=group_count)
 
 
+def wait_for_joins(world):
+    """Each worker's join takes a transaction of its own, and tokens would queue behind those."""
+    world.wait_until_healthy()
+    epochs = world.leader.core.membership.epochs
+    world.wait_until(lambda: epochs.committed == epochs.proposed, "epochs are uncommitted")
+
+
 def run_model(group_counts: list[int], ring_size: int = 0):
     logging.disable()
     gc.disable()  # A collection would scan every simulated node, and be charged to one.
@@ -153,7 +160,7 @@ def run_model(group_counts: list[int], ring_size: int = 0):
         world.store.apply_transaction = count_transactions(world.store.apply_transaction)
         world.network.send_message = count_messages(world.network.send_message)
         world.network.send_reliably = count_messages(world.network.send_reliably)
-        world.wait_until_healthy()
+        wait_for_joins(world)
         world.clients = [Users(world, gateway_id) for gateway_id in range(group_count)]
         start_announcements(world)
         world.engine.run_for(WARM_UP_S)

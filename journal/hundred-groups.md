@@ -2,10 +2,11 @@
 
 What would 1,200 workers and 20,000 sessions need? **The work per token does not grow with the cluster,
 but one main process and one log cannot do a hundred groups' share of it.**
+The [second run](#second-run) has the newer figures.
 
 ## Method
 
-`python -m benchmarks.scaling_model 1 10 100` takes about a quarter of an hour on one core. It runs the
+`python -m benchmarks.scaling_model 1 10 100` takes about half an hour on one core. It runs the
 production coordinator, group and worker cores and the log's writer, with the `roverlake` profile's step
 times and links, 200 sessions and one gateway per group, and counts for 5 s of virtual time.
 
@@ -79,3 +80,29 @@ share 600 periodic outputs a second, so each holds its tokens for up to 167 ms a
 Partitions of ten groups would also remove the three costs above. Gateways' CPU and the cold start were
 not simulated. Weights travel along a chain, in which each further worker cost 2.5 s on real machines, so
 200 copies of a shard would need a tree.
+
+## Second run
+
+The simulation now has chained steps, shadows, and the production commit loop with one transaction in flight. The host
+was overloaded, so the CPU times cannot be compared with the first run's. Thirty groups ran at 7dfdaa0, and the others
+just before 6d998ed.
+
+| | 1 group | 10 | 30 | 100 | 1 ring of 8 | 15 rings |
+|---|--:|--:|--:|--:|--:|--:|
+| Tokens/s | 4,197 | 41,807 | 124,646 | **32,480** | 3,004 | 45,516 |
+| Per session | 21.0 | 20.9 | 20.8 | | 15.0 | 15.2 |
+| Steps/s | 363 | 3,608 | 10,658 | 36,237 | 193 | 2,951 |
+| Longest gap, ms | 73 | 104 | 135 | | 99 | 130 |
+| Main process, cores | 0.09 | 0.56 | 1.6 | | 0.08 | 0.66 |
+| Schedulers, cores | 0.34 | 4.7 | 13 | 43 | 0.36 | 6.0 |
+| Takeover: the main core's CPU time, s | 0.07 | 0.60 | 1.57 | | 0.05 | 0.75 |
+| Takeover: longest gap without CPU time, ms | 187 | 167 | 237 | | 425 | 531 |
+| Cluster record, kB | 2.3 | 21 | 62 | 208 | 3.8 | 34 |
+
+**The run of a hundred groups measured their start, not their steady state.** The workers ran at the full rate, but the
+tokens waited in the log. Each worker's join is an epoch, each epoch takes a transaction with the whole cluster record,
+and tokens queue behind them: 1,200 transactions of 208 kB, at about 150 a second. The benchmark now waits for those
+commits, but only thirty groups were run with that. One epoch for all pending joins would remove the delay; it was not built.
+
+[Scheduler nodes](scheduler-nodes.md) now provide the schedulers' cores. The main process remains the limit, at
+[about fifteen groups](coordinator-at-scale.md). Why a ring's takeover is slower was not traced.
