@@ -185,6 +185,8 @@ class Simulation:
         replica.finish_batch(self._now)
         if self._random.random() < 0.5:
             disk.complete_flush()
+            if replica.is_flushing and name not in self._damaged_names:
+                self._check_durability(replica, disk)
         while replica.serve_next_query(self._now):
             pass
         if disk.install_count:
@@ -369,6 +371,13 @@ class Simulation:
         require(lacking_count <= self._tolerated_fault_count, "a quorum lacks a committed entry")
         unfenced_count = sum(state.promised < self._oracle.elected_term for state in states)
         require(unfenced_count <= self._tolerated_fault_count, "a quorum is not fenced")
+
+    def _check_durability(self, replica, disk):
+        """A power loss just after a flush must keep what the node has synced during it."""
+        state = replica._storage._synced_state
+        if state != replica._storage.database.state:
+            recovered = MemoryDisk(disk.get_synced_image()).open_storage()
+            require(recovered.state == state, "a restart would lose a synced vote")
 
     def _check_read(self, name, result):
         read, results = self._reads[result.query_id]
