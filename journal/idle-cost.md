@@ -38,3 +38,8 @@ Percent of a core over 20 s, on a loaded 32-core machine, one run each. The seco
 | Two gateways | 3.7 | 3.3 |
 | Launcher and link emulator | 6.9 | 5.9 |
 | Total | 80 | 49 |
+
+The target of half a core is missed. With all changes, two runs of 30 s on the same machine under much less load
+measured 0.58 and 0.65 cores. I had assumed that a loaded machine is the worse case, but waking an idle virtual CPU
+seems to cost more. The largest remaining sources are the two coordinators, with about 150 wake-ups a second each,
+and the link emulator that relays their messages.

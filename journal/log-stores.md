@@ -39,6 +39,21 @@ With an idle leader and an empty log, three journal nodes used 3.8% of a core an
 run in that window, but their shares were not measured. On a small `demo` log the writes ended: in successive
 20 s after a load, the three nodes wrote at 56, 3.3, 1.4, 0.9, 0.9 and 1.4 GB a day.
 
+## 24 hours of retention
+
+Writing a day's 485 million tokens through the log takes too long, so `benchmarks.log_history` imports the records
+that they leave: 1.13 million sessions in 17 GB. [docs/performance.md](../docs/performance.md#the-token-log) has the
+comparison. With all files in memory, an election and the load of 200 sessions took 0.51 and 0.20 s, against 0.40 and
+0.30 s with 941 sessions. etcd was not run at that size.
+
+A first run with 619,000 sessions paused the leader for up to 354 ms, more as its catalog grew. The garbage collector
+scans every key of a `Counter`, but skips a plain dictionary of bytes. With plain ones, a full collection of a day's
+catalog takes 136 instead of 718 ms; the expiry heap is still scanned. The benchmark also lacked the coordinator's
+collection threshold. With both changes, the longest pause was 61 ms.
+
+Each new leader still indexes every session, which took 122 s and about 0.6 cores on each log node. A standby that kept
+the catalog current would avoid that.
+
 ## Decisions
 
 **Fencing belongs to the store.** The leader record used to be both the fence and the log's metadata. On
