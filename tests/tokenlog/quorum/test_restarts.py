@@ -128,6 +128,21 @@ async def test_two_lost_directories_need_force_new_cluster(cluster, store):
     assert await read_as_new_leader(store) == CONTENT
 
 
+@pytest.mark.parametrize("node_count", [1, 3])
+@pytest.mark.parametrize("content", [b"", b"damaged" * 1000], ids=["empty", "damaged"])
+async def test_force_new_cluster_needs_no_intact_node_file(tmp_path, node_count, content):
+    async with QuorumCluster(tmp_path, node_count) as cluster:
+        import_log(cluster.directories["log-0"], "test", CONTENT.items())
+        (cluster.directories["log-0"] / "node.sqlite").write_bytes(content)
+        cluster.start_nodes("log-0", mode=StartMode.FORCE_NEW_CLUSTER)
+        for name in cluster.names[1:]:
+            cluster.start_nodes(name)
+        store = await cluster.connect_client()
+        await wait_until_healthy(store)
+        assert await read_as_new_leader(store) == CONTENT
+        await wait_until_healthy(await cluster.connect_client("other"))
+
+
 async def test_force_new_cluster_replaces_newer_data_of_running_nodes(cluster, store):
     writer = await write_content(store)
     await cluster.wait_for_revision(writer.revision)

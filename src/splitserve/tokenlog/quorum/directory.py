@@ -238,6 +238,14 @@ def force_new_history(directory: NodeDirectory, log_name: str) -> None:
             files.delete_redo_log()
 
 
+def recreate_node_log(directory: NodeDirectory) -> None:
+    """Record that this directory has all logs, also if the node's own log is lost or damaged."""
+    with _open_offline(directory, NODE_LOG_NAME) as files:
+        copy = files.create_copy()
+        copy.set_state(DurableState(is_initialized=True))
+        _install_verified_copy(files, copy)
+
+
 def _read_intact_state(files: LogFiles) -> tuple[Database, DurableState, list[Entry]]:
     """Return the rows, the last state, and the entries between the two."""
     try:

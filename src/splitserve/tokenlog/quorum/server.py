@@ -18,6 +18,7 @@ from splitserve.tokenlog.quorum.directory import (
     LogFiles,
     NodeDirectory,
     force_new_history,
+    recreate_node_log,
 )
 from splitserve.tokenlog.quorum.liveness import LeaderMonitor
 from splitserve.tokenlog.quorum.replica_thread import ReplicaThread
@@ -63,9 +64,10 @@ class LogNode:
         is_trusted = config.start_mode in (StartMode.TRUST_DIRECTORY, StartMode.FORCE_NEW_CLUSTER)
         with self.directory.hold_lock():
             log_names = self.directory.list_log_names()
-            if config.start_mode is StartMode.FORCE_NEW_CLUSTER:
+            if config.start_mode is StartMode.FORCE_NEW_CLUSTER and log_names:
                 for name in log_names:
                     force_new_history(self.directory, name)
+                recreate_node_log(self.directory)
             await self._measure_free_space()
             async with self._tasks:
                 for name in (NODE_LOG_NAME, *log_names):
