@@ -69,6 +69,9 @@ Their tokens were not compared with the reference.
 The p95 barely moved, because it is set by follow-ups that arrive together and queue for the disk. One load takes 0.19 s
 at the profile's rate, and an unqueued first token 0.31 to 0.42 s.
 
+With the partial block, the full run of 120 conversations had no wrong token, queued no request, and had a first token of
+0.73 s at p95. It stored 31 GB: 0.19 GB per conversation for both replicas, and 8 GB of weights and checkpoints.
+
 ## Not solved
 
 A ring loads a conversation into its backups on disk too, one block per tick, before the session starts. That keeps

@@ -86,3 +86,36 @@ figures are in virtual time, for a prompt of 300 tokens (1,000 on six stages) be
 Reading the code showed one way in which pacing did delay a recomputation: an interrupted answer waited for a new
 prompt that was computing their shared prefix. Such an answer now computes the prefix itself. Exempting that prompt
 from pacing was rejected, because the answer would still wait for all of it, and not only for the shared blocks.
+
+## One row per step on a shared memory bus
+
+The first runs with SmolLM2-1.7B in bfloat16, on twelve workers of one host, all timed out after 240 s. Version 0.1.0
+read the same 5,000 tokens in 38 s. No modelled device had shown this.
+
+A trace had the window between 4 and 16 rows, spread over eight steps as one row each. On that device a step takes about
+35 ms with one row or with four. Four such steps added about 0.3 to the token time and eight about 0.9, so the steps
+alone used up the target. The first guess, the last stage's larger weights, was wrong: a model with jitter did not
+collapse either, until its workers also shared their memory bandwidth.
+
+These are seconds to the first token of 1,000, in virtual time. The shared device has a jitter of 25%.
+
+| Steps in flight, at most eight | Shared bus, 4 sessions | Shared bus, 1 session | `cpu`, 2 sessions |
+|---|--:|--:|--:|
+| One per row | 19.9 | 3.6 | 3.4 |
+| One per 2 rows | 7.4 | 2.0 | 3.3 |
+| One per 4 rows | 4.2 | 2.0 | 8.3 |
+| One per 6 rows | 3.8 | 2.1 | 16.4 |
+| One per 4 rows, but at least 4 | 4.4 | 5.1 | 2.8 |
+| The same, from an initial window of 7 instead of 8 (chosen) | 4.5 | 2.0 | 2.9 |
+
+With 8 rows, the first steps had two prompt rows each, and the compute-bound device had a gap of 3.3 token times. Learning
+the free rows per step from the workers' reports was not built. It could also help the single session, which keeps only
+0.42 of its rate when two workers fill the bus.
+
+With the real model, the window now moves between 10 and 50 rows, in steps of 4. A traced run of 4,000 tokens on 18 cores
+had a share of 0.63, a worst gap of 3.2 token times and a first token after 73 s. Of three runs of 5,000 tokens on another
+host, one took 107 s, and two were stopped at a timeout that was too short to show their times.
+
+**Open.** That run had gaps of up to 7.6 token times. It was not traced, and the traced run had no such gap, so the cause is
+unknown. The prompt takes at least three times as long as without a limit, where sharing the time evenly would take twice
+as long. The window follows the slowest step of each round trip, so jitter probably keeps it too small.
