@@ -42,6 +42,9 @@ class BlockUpdate(NamedTuple):
     block: int
     stored: StoredBlock | None  # The new entry. Slots that it does not list are erased.
     pages: dict[int, bytes]  # The data of the slots that change, by layer.
+    # New KV will soon fill the block, so its erased slots stay allocated. Punching a hole in each
+    # layer costs a discard, and then an allocation. See journal/comparison-with-0.1.0.md.
+    is_reused: bool = False
 
 
 def split_runs(blocks: Blocks, max_gap: int = 0) -> Iterator[tuple[int, int]]:
@@ -116,13 +119,15 @@ class BlockFile:
     def write_blocks(self, updates: Sequence[BlockUpdate]) -> None:
         """Apply `updates`, whose blocks ascend."""
         page_count = sum(len(update.pages) for update in updates)
+        is_reused = np.array([update.is_reused for update in updates], np.bool_)
         blocks = np.array([update.block for update in updates], np.intp)
         was_used = self.slot_lengths[:, blocks] > 0
-        byte_count = page_count * self.page_bytes + len(updates) * self._entry_bytes
+        slot_count = page_count + int(np.count_nonzero(was_used & is_reused))
+        byte_count = slot_count * self.page_bytes + len(updates) * self._entry_bytes
         with self._monitor.track_write(byte_count):
             if page_count:
                 self.check_free_space(page_count)
-            for block, stored, pages in updates:
+            for block, stored, pages, _ in updates:
                 for layer, data in pages.items():
                     self._write_data(self.get_slot_offset(layer, block), data)
                 entry = self._encode_entry(stored) if stored else bytes(self._entry_bytes)
@@ -130,7 +135,9 @@ class BlockFile:
                 self.slot_lengths[:, block] = stored.lengths if stored else 0
             is_obsolete = was_used & (self.slot_lengths[:, blocks] == 0)
             for layer in np.flatnonzero(is_obsolete.any(axis=1)).tolist():
-                self._erase_slots(layer, blocks[is_obsolete[layer]])
+                self._erase_slots(layer, blocks[is_obsolete[layer] & ~is_reused])
+                for block in blocks[is_obsolete[layer] & is_reused].tolist():
+                    self._write_data(self.get_slot_offset(layer, block), bytes(self.page_bytes))
 
     def write_preamble(self, preamble: bytes) -> None:
         self._write_data(0, preamble.ljust(ALIGNMENT, b"\0"))

@@ -83,7 +83,7 @@ class WriteBack:
         # A page that was dropped or replaced meanwhile has a stored length of 0 again.
         lengths = pages.stored_lengths[:, block].copy()
         if not lengths.any():
-            return BlockUpdate(block, None, {})
+            return BlockUpdate(block, None, {}, is_reused=block in self._cache.table.headers)
         checksums = pages.slot_checksums[:, block] * (lengths > 0)
         stored = StoredBlock(self._cache.table.headers[block], lengths, checksums)
         return BlockUpdate(
