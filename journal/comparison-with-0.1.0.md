@@ -55,3 +55,21 @@ the log nodes their own disk.
 Stalls were 2.9 to 3.5 s, as the model's 3.4 s predicted. The rate was not: the median was 13.4 tokens/s, and 14.3
 in the one interval without a failure, against the model's 20 to 21. The cause has not been traced. Seven separate
 machines without a link cap reached 19.5, so the capped links and their emulation are the first suspects.
+
+## Full contexts again, at 25580ba
+
+a5ae304 had a worst stall of 151 ms on another host, so the longer stalls depend on the machine. The log's
+[commit cost](journal-commit-cost.md) was cut first, because its syncs were the surviving guess.
+
+| | 8f45e9d | 25580ba |
+|---|---|---|
+| Median tokens/s | 22.8, 22.3, 22.2 | 22.2, 22.2, 22.4 |
+| Worst stall, ms | 169, 173, 164 | 188, 291, 355 |
+| Freeze and isolation, before second 55 | 169, 173, 164 | 132, 132, 145 |
+| p99 gap, ms | 70, 71, 71 | 86, 83, 84 |
+
+That was not enough. The two long gaps came between seconds 55 and 70, about when the KV pool fills and blocks are
+first reused. In a longer run, I/O wait rose from 0.1 to between 1 and 3.7 cores about a minute into the load, and
+stolen time rose with it. Of 26 sampled threads in the file system, 23 were punching holes, and the disk had 3,400
+discards a second. The block file has an image per layer, so each reused block cost 13 holes. Such a block is now
+overwritten with zeros instead. An earlier test of zeros had measured only the log's syncs, which gained nothing.
