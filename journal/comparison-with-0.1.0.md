@@ -73,3 +73,12 @@ first reused. In a longer run, I/O wait rose from 0.1 to between 1 and 3.7 cores
 stolen time rose with it. Of 26 sampled threads in the file system, 23 were punching holes, and the disk had 3,400
 discards a second. The block file has an image per layer, so each reused block cost 13 holes. Such a block is now
 overwritten with zeros instead. An earlier test of zeros had measured only the log's syncs, which gained nothing.
+
+| | 8f45e9d | With zeros |
+|---|---|---|
+| Median tokens/s | 21.1, 21.3, 22.8 | 23.0, 23.1, 23.5 |
+| Worst stall, ms | 391, 164, 202 | 157, 218, 158 |
+| p99 gap, ms | 135, 75, 70 | 71, 72, 70 |
+
+The runs of 8f45e9d had more stolen time, the first far more, so its three earlier runs are the fairer baseline. A few
+other commits also lie between the two candidates. The fault table and the rings' figures predate this change.

@@ -76,3 +76,10 @@ With the partial block, the full run of 120 conversations had no wrong token, qu
 
 A ring loads a conversation into its backups on disk too, one block per tick, before the session starts. That keeps
 the redundancy, but is slower than on pairs. A loaded block is also written again to the block store.
+
+## An open race
+
+On oversubscribed cores, the system test of the tier failed in 17 of 31 runs, because a block was evicted before its
+save. That costs a recomputation, not a token. A probe step allocates its block without pinning the unsaved chains,
+which is the suspected cause. Calling `protect_chains` before each probe was tried. In the simulation of a takeover,
+a follow-up then found no cached tokens, so that change was not kept.
