@@ -120,6 +120,7 @@ class LeaderTerm:
                 await self._failure
             finally:
                 self.core = None
+                self._workers.close()
                 for process in self._groups.values():
                     process.close()
 
@@ -270,7 +271,9 @@ class LeaderTerm:
             if not self._failure.done():  # Otherwise it follows from the resignation.
                 raise
         finally:
-            self.core = None
+            if self.core is not None:  # The task group refuses new tasks before `run` resumes.
+                self.core = None
+                self._workers.close()
 
     async def _log_takeover(self, timer: TakeoverTimer) -> None:
         await asyncio.sleep(TAKEOVER_LOG_DELAY_S)

@@ -81,6 +81,11 @@ class WorkerClients:
             case _:
                 assert_never(effect)
 
+    def close(self) -> None:
+        """Ignore the workers' further messages, which must start no task once the term ends."""
+        for client in self._clients.values():
+            client.close()
+
 
 class WorkerClient:
     """The control connection to one worker. It runs one task at a time."""
