@@ -103,6 +103,18 @@ coordinator assumes that it would be at least as slow as it was at best during i
 A coordinator that was degraded for its whole term then ignored its successor's 20% packet loss for five minutes.
 So the successor's lowest latency now lowers that bound too: it shows that the leader's load was not the cause.
 
+### False takeovers on a host without a free core
+
+A system test that kills only workers saw a takeover for latency. Three copies of it on four cores all failed, with 18
+takeovers, all for latency and none for missed heartbeats. So the guesses of a blocked event loop, a garbage collection
+and a paused host were wrong. In a probe's 130 ms, the leader ran for about 15 ms and waited in the run queue for 60 to
+130. The standby ran for 7 and waited for 10 to 50. The wait moves with the leadership, and 12% of a core is not busy.
+
+| Option | Result |
+|---|---|
+| The leader subtracts its wait, or counts it as busy | Not built: it would keep the lead on a starved host while the standby's host is idle |
+| The standby adds three times its own wait to its latency | Chosen. It adds nothing on an idle host. A standby on a contended host tolerates a slower leader |
+
 ## What was deleted, and what was not
 
 The heap reserve, the second way to load sessions, the chunk cache and its timer, and the per-term prefetch

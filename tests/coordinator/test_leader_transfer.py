@@ -96,3 +96,28 @@ async def test_late_probe_counts_for_a_starved_process_but_not_for_a_busy_one(
     assert probe.get_latencies(discounts_load=True) == {"a:1": expected_s}
     # A busy standby must not look faster than the leader, nor the workers than a scheduler node.
     assert probe.get_latencies() == {"a:1": pytest.approx(min(0.3 - cpu_s, 0.15))}
+
+
+@pytest.mark.parametrize(("run_delay_ms", "takes_over"), [(0, True), (1, True), (15, False)])
+async def test_standby_that_waits_for_a_core_does_not_replace_a_leader_that_does(
+    monkeypatch, tmp_path, run_delay_ms, takes_over
+):
+    async def send_request(address, request):
+        statistics_path.write_text(f"9 {(500 + run_delay_ms) * 10**6} 3\n")
+
+    statistics_path = tmp_path / "schedstat"
+    statistics_path.write_text(f"7 {500 * 10**6} 2\n")
+    clock = SimpleNamespace(monotonic=lambda: 0.0, process_time=lambda: 0.0)
+    monkeypatch.setattr(worker_probe, "time", clock)
+    monkeypatch.setattr(worker_probe, "SAMPLE_COUNT", 1)
+    monkeypatch.setattr(worker_probe, "SCHEDULER_STATISTICS_PATH", statistics_path)
+    probe = worker_probe.WorkerProbe(SimpleNamespace(send_request=send_request))
+    probe.set_workers(["worker:0"])
+    await probe._measure_latency("worker:0")
+    own_ms = 1000 * probe.estimate_leader_latencies()["worker:0"]
+    assert (find_takeover_time([report_latencies(25)], own=[own_ms]) is not None) == takes_over
+
+
+def test_run_delay_is_zero_without_scheduler_statistics(monkeypatch, tmp_path):
+    monkeypatch.setattr(worker_probe, "SCHEDULER_STATISTICS_PATH", tmp_path / "absent")
+    assert worker_probe.read_run_delay() == 0

@@ -53,8 +53,9 @@ class LeaderTransferMonitor:
             else:
                 addresses = evidence.list_unreachable_workers(time.monotonic())
                 reaches_workers = await self._can_reach_any(addresses)
+                latencies = self._probe.estimate_leader_latencies()
                 evidence.update_conditions(
-                    time.monotonic(), self._probe.get_latencies(), reaches_workers=reaches_workers
+                    time.monotonic(), latencies, reaches_workers=reaches_workers
                 )
             await asyncio.sleep(CHECK_INTERVAL_S)
 

@@ -5,6 +5,7 @@ import statistics
 import time
 from collections import defaultdict, deque
 from collections.abc import Sequence
+from pathlib import Path
 from typing import NamedTuple, NoReturn
 
 from splitserve.protocol.worker.connection import CheckLiveness
@@ -17,11 +18,23 @@ PROBED_WORKER_COUNT = 5
 SAMPLE_COUNT = 6
 # A process that gets this share of a core is not starved, and would wait for its core on any host.
 BUSY_CPU_SHARE = 0.6
+# On a host without a free core, a leader waits for one about this many times longer than a standby.
+LEADER_RUN_DELAY_RATIO = 3.0
+SCHEDULER_STATISTICS_PATH = Path("/proc/thread-self/schedstat")
+
+
+def read_run_delay() -> float:
+    """Return this thread's total seconds in a run queue, or 0 if the kernel does not count them."""
+    try:
+        return int(SCHEDULER_STATISTICS_PATH.read_bytes().split()[1]) / 1e9
+    except OSError:
+        return 0.0
 
 
 class _Sample(NamedTuple):
     latency_s: float
     is_busy: bool
+    run_delay_s: float
 
 
 class WorkerProbe:
@@ -47,9 +60,23 @@ class WorkerProbe:
         """
         return {
             address: statistics.fmean(
-                0.0 if discounts_load and sample.is_busy else sample.latency_s
-                for sample in self._samples[address]
+                0.0 if discounts_load and sample.is_busy else sample.latency_s for sample in samples
             )
+            for address, samples in self._get_full_windows().items()
+        }
+
+    def estimate_leader_latencies(self) -> dict[str, float]:
+        """Return the mean seconds that this standby's probes could take under a leader's load."""
+        return {
+            address: statistics.fmean(
+                sample.latency_s + LEADER_RUN_DELAY_RATIO * sample.run_delay_s for sample in samples
+            )
+            for address, samples in self._get_full_windows().items()
+        }
+
+    def _get_full_windows(self) -> dict[str, deque[_Sample]]:
+        return {
+            address: self._samples[address]
             for address in self._addresses
             if len(self._samples[address]) == SAMPLE_COUNT
         }
@@ -74,6 +101,7 @@ class WorkerProbe:
         The process's own work does not count, because it would move with the leadership.
         """
         delay_s = PROBE_INTERVAL_S - PROBE_TIMEOUT_S
+        initial_run_delay_s = read_run_delay()
         due_at, idle_cpu_s = time.monotonic() + delay_s, time.process_time()
         await asyncio.sleep(delay_s)
         sent_at, sent_cpu_s = time.monotonic(), time.process_time()
@@ -90,4 +118,5 @@ class WorkerProbe:
         elapsed_s = time.monotonic() - due_at + delay_s
         is_busy = time.process_time() - idle_cpu_s > BUSY_CPU_SHARE * elapsed_s
         latency_s = min(lateness_s + round_trip_s, PROBE_TIMEOUT_S)
-        self._samples[address].append(_Sample(latency_s, is_busy))
+        run_delay_s = max(read_run_delay() - initial_run_delay_s, 0.0)
+        self._samples[address].append(_Sample(latency_s, is_busy, run_delay_s))
