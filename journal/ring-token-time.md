@@ -92,3 +92,19 @@ them in memory, a failover would read only KV, and take 0.25 s less.
 
 **The rates missed their targets of 20 and 17 tokens/s.** Windows of 3 s gave 15.2 to 19.8 while healthy (median 17.1), and
 13.0 to 19.3 with one worker down (median 16.5). The run did not record stolen time, so the benchmark now does.
+
+## The same faults on a second machine
+
+The guess was that a noisy host caused the low rates. Commit bfec225 therefore ran once per size on another virtual
+machine of 32 cores, which ran nothing else. Its stolen time was not recorded. Every token was correct, and nothing was
+refused. The cells are tokens/s.
+
+| Workers | Median | Freeze | Crash | Restart | Isolation | Corruption | Second crash | Median on the first host |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 6 | 15.3 | 15.6 | 11.3 | 15.8 | 15.2 | 14.3 | 15.1 | 11.6 |
+| 7 | 10.6 | 8.6 | 7.6 | 10.9 | 11.4 | 11.7 | 9.1 | 10.8 |
+| 8 | 13.9 | 16.3 | 12.9 | 16.1 | 11.3 | 7.3 | 9.8 | 13.3 |
+
+The guess does not hold for seven and eight workers, and the removal of hole punching (08dffbb) did not help them
+either. Eight workers lose a third of their rate from the isolation onward. The cause is untraced; false reports of slow
+workers, which move layers, are the first suspect.
