@@ -2,6 +2,7 @@
 
 import contextlib
 import enum
+import os
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, TypeAlias, TypeVar, cast
@@ -179,7 +180,7 @@ def lock_compilation(function: Callable[..., Any]) -> Iterator[bool]:
                 entry.delete_files()
         yield True
         if not entry.is_intact():  # Numba has written to it.
-            entry.write_checksum()
+            entry.commit_files()
 
 
 class _CacheEntry:
@@ -200,9 +201,17 @@ class _CacheEntry:
         for path in self._directory.glob(self._pattern):
             path.unlink(missing_ok=True)
 
-    def write_checksum(self) -> None:
+    def commit_files(self) -> None:
+        """Write the checksum and flush the entry, so that a power loss costs no compilation."""
         with contextlib.suppress(OSError):  # The next process then compiles again.
             self._checksum_path.write_bytes(self._compute_checksum())
+            paths = *self._directory.glob(self._pattern), self._checksum_path, self._directory
+            for path in paths:
+                descriptor = os.open(path, os.O_RDONLY)
+                try:
+                    os.fsync(descriptor)
+                finally:
+                    os.close(descriptor)
 
     def _compute_checksum(self) -> bytes:
         paths = sorted(self._directory.glob(self._pattern))
