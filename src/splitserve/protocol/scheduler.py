@@ -198,6 +198,8 @@ class GroupStatus(Message):
     is_moving: bool = False  # Whether that route is about to change.
     expected_stall_s: float = 0.0  # After the loss of any one worker.
     disk_write_rate: float = 0.0  # Of the busiest worker, in bytes per second.
+    # A fault has lost KV, and its recomputation has stalled an answer beyond the promised limit.
+    is_rebuild_overdue: bool = False
 
 
 MemberChange = UpdateMember | RemoveMember

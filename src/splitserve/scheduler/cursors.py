@@ -49,6 +49,7 @@ class CursorTable:
         # By sequence and replica index. The sequence that is longest without a token comes first.
         self._cursors: dict[Sequence, dict[int, Cursor]] = {}
         self.sequences: KeysView[Sequence] = self._cursors.keys()
+        self._token_times: dict[Sequence, float] = {}  # Of each streaming answer's last token.
         self._pipelines: dict[Route, Pipeline] = {}
         self.pipelines: ValuesView[Pipeline] = self._pipelines.values()
         self._sequence_counts = [0] * len(router.preferred_routes)  # By replica index.
@@ -69,11 +70,15 @@ class CursorTable:
 
     def count_rebuilding_sequences(self) -> int:
         """Return how many answers are interrupted until their KV is recomputed."""
-        return sum(
-            any(cursor.is_prefilling or cursor.prefill_owner for cursor in cursors.values())
-            for sequence, cursors in self._cursors.items()
-            if sequence.output_count
-        )
+        return sum(map(self._is_rebuilding, self.sequences))
+
+    def measure_rebuild_stall(self) -> float:
+        """Return the longest stall, in seconds, among the answers that lost KV in a fault."""
+        if not self._policy.repairs_kv:  # Its failovers recompute whole contexts by design.
+            return 0.0
+        now = self._clock.now
+        times = (at for sequence, at in self._token_times.items() if self._is_rebuilding(sequence))
+        return now - min(times, default=now)
 
     def list_active_routes(self) -> list[tuple[int, ...]]:
         """Return the worker ids of each route that has a sequence or a step."""
@@ -86,12 +91,16 @@ class CursorTable:
 
     def add_sequence(self, sequence: Sequence) -> None:
         self._cursors[sequence] = {}
+        # Later ones were preempted, migrated or resumed, so they may lack KV without a fault.
+        if sequence.output_count and self._clock.now < self._clock.timeouts.takeover_grace_s:
+            self._token_times[sequence] = 0.0
         for replica_index in self._policy.choose_replica_indices(self._sequence_counts):
             self._sequence_counts[replica_index] += 1
             self._route_cursor(Cursor(sequence, replica_index, queued_at=self._clock.now))
 
     def remove_sequence(self, sequence: Sequence) -> None:
         self._isolation.release_sequence(sequence)
+        self._token_times.pop(sequence, None)
         for cursor in self._cursors.pop(sequence).values():
             self._sequence_counts[cursor.replica_index] -= 1
             self.detach_cursor(cursor)
@@ -99,6 +108,7 @@ class CursorTable:
     def queue_next_token(self, sequence: Sequence) -> None:
         """Queue the token just appended to `sequence`, on its preferred route if possible."""
         cursors = self._cursors[sequence] = self._cursors.pop(sequence)
+        self._token_times[sequence] = self._clock.now
         for replica_index, cursor in cursors.items():
             if sequence.output_count == 1 and self._is_repeating_prompt(cursor):
                 self.detach_cursor(cursor)
@@ -202,6 +212,11 @@ class CursorTable:
 
     def _is_active(self, pipeline: Pipeline) -> bool:
         return bool(pipeline.cursor_count or self._steps.get_route_steps(pipeline.route))
+
+    def _is_rebuilding(self, sequence: Sequence) -> bool:
+        cursors = self._cursors[sequence].values()
+        is_prefilling = any(cursor.is_prefilling or cursor.prefill_owner for cursor in cursors)
+        return is_prefilling and sequence.output_count > 0
 
     def _is_repeating_prompt(self, cursor: Cursor) -> bool:
         """Return whether an earlier route gave the first token, and left `cursor` among prompts."""

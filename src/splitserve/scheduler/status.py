@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from splitserve.placement.ring import MAX_STALL_S
 from splitserve.protocol.scheduler import GroupStatus, Health, MemberStatus
 from splitserve.protocol.session import WorkerState
 from splitserve.scheduler.cursors import CursorTable
@@ -44,6 +45,7 @@ class StatusBuilder:
             route=self.routing.shared_route,
             is_moving=self.routing.is_moving,
             expected_stall_s=max(map(self.routing.estimate_stall_s, worker_ids), default=0.0),
+            is_rebuild_overdue=self.cursors.measure_rebuild_stall() > MAX_STALL_S,
         )
 
     def describe_link(self, link: Link) -> str:

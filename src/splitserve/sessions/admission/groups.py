@@ -8,6 +8,8 @@ from splitserve.protocol.scheduler import GroupStatus
 from splitserve.sessions.admission.affinity import AffinityIndex
 from splitserve.sessions.admission.capacity import GroupCapacity
 
+REBUILD_OUTAGE = "the KV of open sessions was lost, and is being rebuilt"
+
 
 class GroupView:
     """One group's availability and load, with its capacity and its cached prefixes."""
@@ -20,6 +22,7 @@ class GroupView:
         self.affinity = AffinityIndex(block_count)
         self.outage = GroupStatus().outage
         self.serving_at = 0.0  # When it last reported no outage.
+        self.is_rebuild_overdue = False
         self.is_recovered = False
         self.recovery_deadline = 0.0  # Until then, sessions wait for `is_recovered`.
         self.prefill_token_count = 0  # As reported, plus an estimate for the later assignments.
@@ -30,11 +33,17 @@ class GroupView:
         return self._modes[self.index] == "active"
 
     @property
+    def refusal_reason(self) -> str | None:
+        """Why its faults exceed its redundancy. Without an `outage`, its sessions still run."""
+        return self.outage or (REBUILD_OUTAGE if self.is_rebuild_overdue else None)
+
+    @property
     def is_serving(self) -> bool:
         return self.is_recovered and not self.outage and self._modes[self.index] != "removed"
 
     def record_status(self, status: GroupStatus, now: float) -> None:
         self.outage = status.outage
+        self.is_rebuild_overdue = status.is_rebuild_overdue
         self.prefill_token_count = status.prefill_token_count
         if not status.outage:
             self.serving_at = now
@@ -74,7 +83,8 @@ class GroupViews(dict[int, GroupView]):
     @property
     def is_outage_new(self) -> bool:
         """Whether a reconnection or a standby's takeover may still end the outage in time."""
-        serving_at = max(group.serving_at for group in self.values() if group.is_active)
+        groups = (group for group in self.values() if group.is_active and group.outage)
+        serving_at = max((group.serving_at for group in groups), default=0.0)
         return serving_at > 0 and self._clock.now < serving_at + self._clock.timeouts.worker_down_s
 
     def add_group(self, index: int, affinity: AffinityIndex | None) -> None:
@@ -86,7 +96,7 @@ class GroupViews(dict[int, GroupView]):
 
     def describe_outage(self) -> str | None:
         """Return why no group can take a new session."""
-        outages = [group.outage for group in self.values() if group.is_active]
+        outages = [group.refusal_reason for group in self.values() if group.is_active]
         return outages[0] if all(outages) else None
 
     def list_groups_with_blocks(self, tag: int) -> list[GroupView]:
