@@ -92,7 +92,7 @@ During the first six rows only the 80 raw clients decoded, because the other cli
 
 ## Findings
 
-All are open at 408421c.
+All are open at 408421c. [A later analysis](failure-during-rejoin.md) has the causes of 1 and 3.
 
 1. **The 37 s stall.** Worker 0 needed 34 s from its restart to listening, and rejoined in the second in which its
    neighbour 5 lost power. Two adjacent workers were therefore unavailable, which the schedule did not intend.
