@@ -16,7 +16,9 @@ from splitserve.tokenlog.quorum import (
     leader,
     maintenance,
     messages,
+    replica,
     replica_thread,
+    storage,
     transport,
 )
 from splitserve.tokenlog.quorum.config import StartMode
@@ -123,6 +125,51 @@ async def test_hung_flush_delays_no_commit_of_a_bare_quorum(cluster, store, monk
     finally:
         is_released.set()
     assert await read_all(store, writer.revision) == {b"key": b"19"}
+
+
+async def test_hung_flush_is_reported_and_its_backlog_is_bounded(cluster, store, monkeypatch):
+    is_released = threading.Event()
+    monkeypatch.setattr(replica, "FLUSH_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(storage, "MAX_FLUSH_BACKLOG_BYTES", 2 * VALUE_SIZE)
+    is_flushing, log = threading.Event(), cluster.nodes["log-0"].logs["test"]
+    writer = await store.start_term("a")
+
+    def block_flush():
+        if threading.current_thread().name.startswith("flush"):  # A first vote also flushes.
+            is_flushing.set()
+            is_released.wait()
+
+    intercept_syncs(monkeypatch, cluster.directories["log-0"], block_flush, includes_redo_log=False)
+    try:
+        while not is_flushing.is_set():
+            await writer.commit_transaction([Put(b"key", b"")])
+            await asyncio.sleep(0.1)
+        initial_revision = writer.revision
+        await wait_for_health(store, lambda items: "a flush has run" in items[0].detail)
+        for _ in range(10):
+            await writer.commit_transaction([Put(b"key", bytes(VALUE_SIZE))])
+        await wait_until(lambda: log.thread.backlog_bytes > 6 * VALUE_SIZE)
+        assert log.status.state == "lagging"
+        assert log.status.revision <= initial_revision + 2
+    finally:
+        is_released.set()
+    await cluster.wait_for_revision(writer.revision)
+    await wait_until_healthy(store)
+
+
+async def test_repair_between_two_polls_is_reported(cluster, store, monkeypatch):
+    monkeypatch.setattr(replica, "REPAIR_REPORT_DURATION_S", 3600)
+    writer = await store.start_term("a")
+    await cluster.wait_for_revision(await writer.commit_transaction([Put(b"key", b"value")]))
+    await cluster.stop_nodes("log-0")
+    cluster.get_database_path("log-0").write_bytes(b"damage" * 1000)
+    cluster.start_nodes("log-0")
+    logs = cluster.nodes["log-0"].logs
+    await wait_until(lambda: "test" in logs and logs["test"].status.is_voter)
+    await wait_for_first_state(store, "damaged")
+    assert "just repaired" in logs["test"].status.detail
+    monkeypatch.setattr(replica, "REPAIR_REPORT_DURATION_S", 0)
+    await wait_until_healthy(store)
 
 
 async def test_full_disk_delays_nothing(cluster, store, disable_resends):

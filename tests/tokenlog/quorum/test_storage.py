@@ -195,3 +195,15 @@ def test_vote_writes_little_more_than_its_entry_and_no_file_grows(files):
         sizes.append(sum(path.stat().st_size for path in files.path.parent.glob("*.redo*")))
     assert statistics.median(written_bytes) < 2 * PAGE_SIZE
     assert sizes[-1] < 1.02 * sizes[5]
+
+
+@pytest.mark.parametrize("suffix", [".sqlite", ".redo"])
+def test_scrub_finds_a_damaged_schema(files, suffix):
+    commit_operations(files.open_storage(), [Put(b"key", b"value")])
+    files.close()
+    storage, path = files.open_storage(), files.path.with_suffix(suffix)
+    with path.open("r+b") as file:
+        file.seek(file.read().index(b"CREATE TABLE"))
+        file.write(b"B")
+    with pytest.raises(DamageError, match="schema"):
+        Maintenance(random.Random(0)).run_due_tasks(storage, 0.0)

@@ -24,6 +24,11 @@ def compute_checksum(value: object) -> int:
     return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(value)) >> 1
 
 
+def compute_schema_checksum(connection: sqlite3.Connection) -> int:
+    connection.execute("PRAGMA shrink_memory")  # A cached page would hide damage.
+    return compute_checksum(connection.execute("SELECT * FROM sqlite_master").fetchall())
+
+
 def append_checksum(fields: tuple[Any, ...]) -> tuple[Any, ...]:
     return *fields, compute_checksum(fields)
 

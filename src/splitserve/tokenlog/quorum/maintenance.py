@@ -17,6 +17,7 @@ SCRUB_PAUSE_S = 30.0  # Between two passes.
 class Maintenance:
     def __init__(self, generator: random.Random) -> None:
         self.used_bytes = self.reusable_bytes = 0
+        self.flush_started_at = 0.0
         self._generator = generator
         self._flush_at = self._truncate_at = self._scrub_at = 0.0
         self._segment_samples: deque[tuple[float, int]] = deque()
@@ -28,6 +29,8 @@ class Maintenance:
             is_complete = database.rows.scrub_page()
             self._scrub_at = now + (SCRUB_PAUSE_S if is_complete else SCRUB_PAGE_INTERVAL_S)
             database.read_stored_state()
+            if is_complete:
+                storage.verify_schemas()
         if now >= self._flush_at:
             self._flush_at = now + self._draw_interval(MAX_FLUSH_INTERVAL_S)
             self.used_bytes, self.reusable_bytes = database.measure_space()
@@ -36,6 +39,7 @@ class Maintenance:
                 storage.expire_segments(self._segment_samples.popleft()[1])
             if truncates_wal := now >= self._truncate_at:
                 self._truncate_at = now + self._draw_interval(MAX_TRUNCATE_INTERVAL_S)
+            self.flush_started_at = now
             storage.start_flush(truncates_wal=truncates_wal)
 
     def forget_segments(self) -> None:

@@ -28,6 +28,8 @@ TICK_INTERVAL_S = 0.1
 GOSSIP_INTERVAL_S = 1.0
 QUERY_TIMEOUT_S = 3.0
 DISK_ERROR_DURATION_S = 3.0  # A failed write is retried sooner, so a lasting error stays reported.
+FLUSH_TIMEOUT_S = 10.0  # A longer flush is reported. It is not cancelled.
+REPAIR_REPORT_DURATION_S = 3.0  # A repair can start and end between two polls of the status.
 MAX_QUERY_COUNT = 1024
 MAX_BUFFERED_ENTRY_COUNT = 32
 
@@ -68,6 +70,8 @@ class Replica:
         self._row_requests: dict[Hashable, messages.FetchRows] = {}  # By sender.
         self._damage = self._disk_error = ""
         self._disk_error_at = 0.0
+        self._repaired_damage, self._repaired_at = "", 0.0
+        self._is_flush_overdue = False
         self._is_backing_off = False
         self._gossip_at, self._gossiped = 0.0, Position()
         self._open_storage(now)
@@ -98,6 +102,10 @@ class Replica:
             health = "recovering", self._recovery.detail
         elif self._catch_up.is_copying:
             health = "lagging", "it is copying the log from its peers"
+        elif self._repaired_damage:
+            health = "damaged", f"{self._repaired_damage}; it was just repaired; check its disk"
+        elif self._is_flush_overdue:
+            health = "lagging", f"a flush has run for over {FLUSH_TIMEOUT_S:g} s; check its disk"
         if self._disk_error:
             health = "disk_error", f"{self._disk_error}; free space in --dir or replace the disk"
         promised, revision = self.state.promised, self.state.applied.revision
@@ -123,6 +131,8 @@ class Replica:
         self._is_backing_off = False
         if now - self._disk_error_at > DISK_ERROR_DURATION_S:
             self._disk_error = ""
+        if now - self._repaired_at > REPAIR_REPORT_DURATION_S:
+            self._repaired_damage = ""
         self._history.evict_entries(now, self.maintenance.used_bytes)
         while self._queries and self._queries[0][0] < now:
             self._queries.popleft()
@@ -136,6 +146,8 @@ class Replica:
             with self._handle_storage_errors(now):
                 if self._update_rows():
                     self.maintenance.run_due_tasks(self._storage, now)
+        flush_duration_s = now - self.maintenance.flush_started_at
+        self._is_flush_overdue = self.is_flushing and flush_duration_s > FLUSH_TIMEOUT_S
 
     def finish_batch(self, now: float) -> None:
         """Make the batch's votes durable with one sync, and send them."""
@@ -268,6 +280,7 @@ class Replica:
                     if self._catch_up.add_rows(message, self.state, now):
                         self._storage, self._history = self._disk.install_copy(), History()
                         self.maintenance.forget_segments()
+                        self._repaired_damage, self._repaired_at = self._damage, now
                         self._damage = ""
 
     def _advance_recovery(self, now: float) -> None:

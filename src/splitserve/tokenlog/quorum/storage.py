@@ -13,9 +13,11 @@ from typing import Any, Protocol
 import msgspec
 
 from splitserve.tokenlog.quorum.database import Database, UndoRecord
-from splitserve.tokenlog.quorum.integrity import DamageError
+from splitserve.tokenlog.quorum.integrity import DamageError, compute_schema_checksum
 from splitserve.tokenlog.quorum.redo_log import SEGMENT_ID_COUNT, RedoLog, RedoRecord
-from splitserve.tokenlog.quorum.state import DurableState, Entry, Position
+from splitserve.tokenlog.quorum.state import DurableState, Entry, Position, estimate_size
+
+MAX_FLUSH_BACKLOG_BYTES = 16 * 2**20  # Of the entries that arrive during one flush.
 
 
 class Storage:
@@ -29,6 +31,8 @@ class Storage:
         self._redo_log = redo_log
         self._executor = executor
         self._flush: Future[bool] | None = None
+        self._flush_backlog_bytes = 0
+        self._schema_checksums = self._compute_schema_checksums()
         # After a start or an error, the end of the redo log is uncertain, so nothing is appended.
         self._has_open_segment = False
         self._first_segment = database.redo_index.first_segment
@@ -70,7 +74,11 @@ class Storage:
         self.state = msgspec.structs.replace(self.state, **fields)
 
     def append_entry(self, entry: Entry) -> None:
-        """Add the committed successor of `state.applied`."""
+        """Add the committed successor of `state.applied`. A full backlog waits for the flush."""
+        if self._flush:
+            self._flush_backlog_bytes += estimate_size(entry.operations)
+            if self._flush_backlog_bytes > MAX_FLUSH_BACKLOG_BYTES:
+                self._flush.exception()  # Waits for its end. `update_rows` reports an error.
         self._unflushed_entries.append(entry)
         self.state = self.state.advance_position(entry)
 
@@ -113,6 +121,7 @@ class Storage:
         if truncates_wal or database.has_changes:
             write_rows = database.truncate_wal if truncates_wal else database.sync_changes
             self._flush = self._executor.submit(write_rows)
+            self._flush_backlog_bytes = 0
 
     def flush_rows(self) -> None:
         """Return once the rows' file alone has the whole state."""
@@ -139,6 +148,15 @@ class Storage:
             entry for entry in self._unflushed_entries if entry.previous.revision in revisions
         ]
         self._applied_count, self._undo_records = 0, {}
+
+    def verify_schemas(self) -> None:
+        """SQLite parses a schema only when it opens the file, so no other access finds damage."""
+        if self._compute_schema_checksums() != self._schema_checksums:
+            raise DamageError("a file's schema has a wrong checksum")
+
+    def _compute_schema_checksums(self) -> list[int]:
+        connections = self.database.connection, self._redo_log.connection
+        return list(map(compute_schema_checksum, connections))
 
     def _replay_records(self) -> dict[Position, Entry]:
         """Set `state` to the last synced one, and return all stored entries."""
