@@ -91,6 +91,24 @@ def test_load_outlasts_a_slow_promotion_of_backups(world, gateway, turns):
     assert world.sum_counter("loaded_tokens") == STORED_COUNT + PARTIAL_COUNT
 
 
+@pytest.mark.parametrize("world", ["pairs"], indirect=True)
+@pytest.mark.parametrize("shares_block", [True, False])
+def test_probes_of_a_full_pool_keep_an_unsaved_conversation(world, gateway, shares_block):
+    turn = gateway.start_turn(gateway.draw_tokens(15 * BLOCK_SIZE), 2)
+    gateway.wait_for_turns([turn])
+    (group,) = world.list_groups()
+    blocks = set(group.kv.blocks.list_blocks())
+    assert group.kv.blocks.free_count == 0
+    assert not any(worker.list_tier_files() for worker in list_members(world))
+    for route in group.cursors.router.preferred_routes:
+        group._probes.request_probe(route, shares_block=shares_block)
+    world.engine.run_for(1)
+    assert len(blocks - set(group.kv.blocks.list_blocks())) == (0 if shares_block else 1)
+    gateway.wait_for_turns([gateway.start_turn(gateway.draw_tokens(127), 1)])
+    count_cached_tokens(gateway, turn)
+    assert world.sum_counter("loaded_tokens") == 15 * BLOCK_SIZE + (1 if shares_block else 0)
+
+
 def test_another_tenant_loads_nothing(gateway, turns):
     assert count_cached_tokens(gateway, turns[0], tenant="other") == 0
 

@@ -15,7 +15,7 @@ from splitserve.scheduler.batching.step_builder import StepBuilder
 from splitserve.scheduler.interface import SendToWorker
 from splitserve.scheduler.kv.block_manager import BlockManager
 from splitserve.scheduler.kv.prefix_index import PrefixMatch
-from splitserve.scheduler.sequence import Sequence
+from splitserve.scheduler.sequence import Block, Sequence
 from splitserve.tensor.sampling import SamplingParams
 
 PROBE_TAG = 0  # No session has it.
@@ -46,7 +46,8 @@ class ProbeTable:
     def request_probe(self, route: Route, *, shares_block: bool = False) -> None:
         """Request a probe step along `route`.
 
-        With `shares_block`, the probe takes no capacity while any sequence runs.
+        With `shares_block`, the probe takes no capacity while any sequence runs, and uses a cached
+        block instead of evicting one.
         """
         self._requested_routes[route] = shares_block and self._requested_routes.get(route, True)
 
@@ -64,9 +65,8 @@ class ProbeTable:
         while self._requested_routes and (running or self._blocks.count_unreferenced_blocks()):
             route, shares_block = self._requested_routes.popitem()
             if not self.has_probe(route):
-                shares_block |= self._blocks.available_count == 0
-                latest_sequence = list(running)[-1] if running and shares_block else None
-                step = self._create_probe(route, epoch, latest_sequence)
+                block = self._find_shared_block(running, shares_block=shares_block)
+                step = self._create_probe(route, epoch, block)
                 messages.append(SendToWorker(step.route[0], step))
         return messages
 
@@ -87,11 +87,32 @@ class ProbeTable:
             if worker_id in probe.worker_ids:
                 self.pop_probe(step_id)
 
-    def _create_probe(self, route: Route, epoch: int, running: Sequence | None) -> Step:
-        """Return a step for `route[0]`. It repeats position 0 of `running`, if that is given."""
-        if running:
-            sequence = _create_sequence(running.tokens[0])
-            self._blocks.allocate_sequence(sequence, PrefixMatch(running.blocks[:1], None, 0))
+    def _find_shared_block(
+        self, running: Collection[Sequence], *, shares_block: bool
+    ) -> Block | None:
+        """Return the block for a new probe, or None if the probe must allocate one.
+
+        An eviction may discard KV that the disk tier has yet to save, so all probes in flight
+        together cause at most one.
+        """
+        if running and (shares_block or self._blocks.available_count == 0):
+            return list(running)[-1].blocks[0]
+        if self._blocks.free_count:
+            return None
+        if shares_block and (block := self._blocks.find_root_block()):
+            return block
+        blocks = (probe.sequence.blocks[0] for probe in self._probes.values())
+        return next((block for block in blocks if self._is_probe_block(block)), None)
+
+    def _is_probe_block(self, block: Block) -> bool:
+        """Return whether a probe allocated `block`, and every worker's pool has its index."""
+        return block.header.tag == PROBE_TAG and block.header.block < self._blocks.block_limit
+
+    def _create_probe(self, route: Route, epoch: int, shared_block: Block | None) -> Step:
+        """Return a step for `route[0]`. It repeats position 0 of `shared_block`, if given."""
+        if shared_block:
+            sequence = _create_sequence(shared_block.tokens[0])
+            self._blocks.allocate_sequence(sequence, PrefixMatch([shared_block], None, 0))
         else:
             sequence = _create_sequence(0)
             self._blocks.allocate_sequence(sequence, PrefixMatch([], None, 0))

@@ -102,6 +102,14 @@ class BlockManager:
         """Return the unreferenced blocks, most recently used first and parents before children."""
         return reversed(self._cached)
 
+    def find_root_block(self) -> Block | None:
+        """Return any full block of depth 0 that a new sequence may share."""
+        for block in self._blocks_by_index.values():
+            is_full_root = block.depth == 0 and len(block.tokens) == self._block_size
+            if is_full_root and not block.is_erased and block not in self._excess_blocks:
+                return block
+        return None
+
     def can_allocate(self, sequence: Sequence, match: PrefixMatch) -> bool:
         in_use_count = sum(
             block.reference_count > 0 for block in self._list_shareable_blocks(match)
