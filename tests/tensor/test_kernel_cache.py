@@ -1,5 +1,7 @@
 """Compilation when the kernel cache is read-only or damaged."""
 
+import os
+
 import pytest
 from numba.core import caching, config
 
@@ -37,3 +39,18 @@ def test_damaged_entry_is_compiled_again_once(tmp_path, monkeypatch, suffix, dam
     path.write_bytes(damage(path.read_bytes()))
     functions = [compile_entry_point(decrement_value) for _ in range(2)]
     assert [(function.ctypes(3), function.cache_hits) for function in functions] == [(2, 0), (2, 1)]
+
+
+def test_new_cache_entry_is_flushed(monkeypatch, tmp_path):
+    def add_one(value):
+        return value + 1
+
+    flushed_inodes = set()
+    monkeypatch.setattr(config, "CACHE_DIR", str(tmp_path))
+    monkeypatch.setattr(os, "fsync", lambda fd: flushed_inodes.add(os.fstat(fd).st_ino))
+    assert compile_entry_point(add_one).ctypes(1) == 2
+
+    [directory] = tmp_path.iterdir()
+    files = [path for path in directory.iterdir() if path.suffix != ".lock"]
+    assert {path.suffix for path in files} == {".nbi", ".nbc", ".blake3"}
+    assert flushed_inodes == {path.stat().st_ino for path in (directory, *files)}
