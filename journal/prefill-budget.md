@@ -116,6 +116,56 @@ With the real model, the window now moves between 10 and 50 rows, in steps of 4.
 had a share of 0.63, a worst gap of 3.2 token times and a first token after 73 s. Of three runs of 5,000 tokens on another
 host, one took 107 s, and two were stopped at a timeout that was too short to show their times.
 
-**Open.** That run had gaps of up to 7.6 token times. It was not traced, and the traced run had no such gap, so the cause is
-unknown. The prompt takes at least three times as long as without a limit, where sharing the time evenly would take twice
-as long. The window follows the slowest step of each round trip, so jitter probably keeps it too small.
+## The window still collapses
+
+Traces of the 5,000 tokens, on 18 cores of a host with other load, show two faults. A model of a host with jitter shows
+a third. **None is fixed yet.**
+
+1. **A window below 16 rows keeps its four steps.** It only removes their rows, which cost almost nothing. Late in one
+   prompt, the window fell to 4 to 7 rows and stayed there for 40 s. The prompt got 18 rows/s instead of 80, and the token
+   time stayed at 0.21 s. That run already had the averages described below; one without them fell to 30 rows/s for 8 s.
+   At 18 rows/s the whole prompt takes 280 s, which would explain the timeouts. No trace had a prompt that stopped.
+2. **One sample resizes the window.** Two sessions give a round trip one or two samples. The window moved between 12 and
+   40 rows within a second, and the token time between 0.15 and 0.40 s.
+3. **A new route measures its idle token time behind the steps of an abandoned route,** whose rows are not counted. In the
+   model, false suspicions changed the routes, the estimate reached 0.9 s instead of 0.14, and the window 300 rows. No
+   trace of the real model had a route change, so this is only a candidate for its gaps of 7 token times.
+
+One change was built for each:
+
+1. The cost of a further row is estimated from the workers' reports. If it is low, a shrinking window uses fewer steps.
+2. The window moves only as far as moving averages of the excess and the rows agree, with a gain of 1/8 per round trip.
+3. A sample counts as idle only if no abandoned route has prompt rows on its workers.
+
+These are the first token in seconds and the worst gap in token times, in virtual time. The first two columns have
+500 tokens and two sessions. The last has 2,000 tokens, four sessions and four seeds.
+
+| Changes | `cpu` | A bus that two workers fill | Log-normal jitter, sigma 0.4 |
+|---|--:|--:|--:|
+| None | 1.6, 2.1 | 12.6, 2.6 | 23 to 48, 4.6 to 17.5 |
+| 1 | 2.2, 2.1 | 3.7, 3.2 | 18 to 32, 5.7 to 14.4 |
+| 1 and 3 | 2.2, 2.1 | 3.7, 3.2 | 18 to 30, 5.4 to 12.1 |
+| All | 3.6, 2.0 | 3.8, 2.5 | 16 to 31, 3.4 to 12.2 |
+
+These are all runs through the HTTP API, in their order. The host's load varied, so they are only a rough comparison.
+
+| Changes | Share kept | Worst gap, token times | First token, s |
+|---|--:|--:|--:|
+| None | 0.67 | 3.9 | 62 |
+| 2 | 0.68 | 3.1 | 91 |
+| All | 0.66 | 2.7 | 62 |
+| All | 0.63 | 2.7 | 56 |
+| None | 0.60 | 3.8 | 88 |
+| All | 0.59 | 3.04 | 78 |
+| None | 0.56 | 7.0 | 64 |
+
+Without a limit, two runs took 19 and 20 s, so the prompt would still take three to four times as long. The first guess,
+that averaging alone would end the collapse, was wrong. With all changes, `benchmarks.scheduler_model` on seeds 6 to 11
+gave 26.05 tokens/s against 26.15, and stalls of 120 to 152 ms against 116 to 138.
+
+The changes were not merged, because together they fail two fault simulations. Neither failure was traced.
+
+| Test | Failure | Passes without |
+|---|---|---|
+| `test_promises_hold_with_six_shards_and_the_default_settings[8]` | A hung device stalls for 1.37 s | Change 1 or 3 |
+| `test_ring_moves_layers_off_a_degraded_worker_until_it_recovers[slow:3-7]` | 0.899 of the healthy rate, with a limit of 0.9 | Change 1 or 2 |
