@@ -27,6 +27,7 @@ had written none of the changes read the remainder.
 | A restarted worker has exactly its full blocks | The partial block was exempt, because an idle one is now stored after 2 s. The test disables that write instead |
 | A report lists a chain's headers | It compared sets, which hides a duplicate. It now compares the list, in block order |
 | A deposed leader cannot commit | The error's text was no longer checked |
+| A follow-up loads its conversation (newer than 0.1.0) | With the partial last block, one test accepted either of two counts, and another lost its check of `cached_tokens`. Both are exact again |
 
 ## Replaced by a check that is as strict
 

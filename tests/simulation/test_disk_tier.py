@@ -57,9 +57,10 @@ def test_follow_up_loads_its_conversation(world, gateway, turns, fault):
     world.engine.run_for(5)
     scheduled_count = world.sum_counter("scheduled_tokens")
     # A request that was queued reports an estimate in whole blocks.
-    counts = {count_cached_tokens(gateway, turn) for turn in turns[:3]}
-    assert counts <= {STORED_COUNT, STORED_COUNT + PARTIAL_COUNT}
-    assert world.sum_counter("scheduled_tokens") - scheduled_count < 3 * 2 * BLOCK_SIZE
+    counts = [count_cached_tokens(gateway, turn) for turn in turns[:3]]
+    assert counts == [STORED_COUNT + PARTIAL_COUNT, STORED_COUNT, STORED_COUNT]
+    # Each follow-up computes 3 prompt tokens and 3 decode steps.
+    assert world.sum_counter("scheduled_tokens") - scheduled_count == 3 * (3 + 3)
 
 
 def test_follow_up_loads_the_partial_last_block(world, gateway):
@@ -67,7 +68,7 @@ def test_follow_up_loads_the_partial_last_block(world, gateway):
     gateway.wait_for_turns([turn])
     world.engine.run_for(2)
     gateway.wait_for_turns([gateway.start_turn(gateway.draw_tokens(127), 1)])
-    count_cached_tokens(gateway, turn)
+    assert count_cached_tokens(gateway, turn) == STORED_COUNT  # The estimate of a queued request.
     assert world.sum_counter("loaded_tokens") == STORED_COUNT + PARTIAL_COUNT
 
 
