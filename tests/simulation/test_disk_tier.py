@@ -1,5 +1,7 @@
 """Idle conversations move to the workers' disks, and return at their next turn."""
 
+import shutil
+
 import pytest
 
 from splitserve.placement.replication import Replication
@@ -41,6 +43,21 @@ def count_cached_tokens(gateway, turn, tenant="tenant"):
     return follow_up.cached_token_count
 
 
+def measure_follow_up(world, gateway, turn):
+    """Return the follow-up's `cached_token_count`, and the prompt tokens that were not computed."""
+    scheduled_count = world.sum_counter("scheduled_tokens")
+    cached_count = count_cached_tokens(gateway, turn)
+    prompt_row_count = world.sum_counter("scheduled_tokens") - scheduled_count - 3
+    return cached_count, len(turn.history) + 2 - prompt_row_count
+
+
+def replace_disks(world, worker_ids):
+    for worker_id in worker_ids:
+        shutil.rmtree(world.workers[worker_id].tier_directory, ignore_errors=True)
+        world.kill_worker(worker_id, downtime_s=0.1)
+    world.engine.run_for(5)
+
+
 def list_members(world):
     return [worker for worker in world.workers if worker.core.replica]
 
@@ -61,6 +78,15 @@ def test_follow_up_loads_its_conversation(world, gateway, turns, fault):
     assert counts == [STORED_COUNT + PARTIAL_COUNT, STORED_COUNT, STORED_COUNT]
     # Each follow-up computes 3 prompt tokens and 3 decode steps.
     assert world.sum_counter("scheduled_tokens") - scheduled_count == 3 * (3 + 3)
+
+
+@pytest.mark.parametrize("worker_ids", [[0], [1], [0, 1]])
+@pytest.mark.parametrize("turn_index", [0, 3], ids=["evicted", "in-pool"])
+def test_cached_tokens_exclude_recomputed_tokens(world, gateway, turns, worker_ids, turn_index):
+    replace_disks(world, worker_ids)
+    cached_count, skipped_count = measure_follow_up(world, gateway, turns[turn_index])
+    assert cached_count == skipped_count
+    assert world.sum_counter("loaded_tokens") <= skipped_count
 
 
 def test_follow_up_loads_the_partial_last_block(world, gateway):

@@ -68,6 +68,22 @@ class CursorTable:
     def prefers_replica_index(self, sequence: Sequence, replica_index: int) -> bool:
         return replica_index in self._cursors[sequence]
 
+    def count_cached_tokens(self, sequence: Sequence, matched_count: int) -> int:
+        """Return how many leading tokens a sequence that has just started does not compute.
+
+        `matched_count` is its match in the prefix index. Its route may lack that KV, or have more.
+        """
+        cursors = self._cursors[sequence].values()
+        starts = [cursor.first_position for cursor in cursors if cursor.pipeline]
+        if not starts:
+            return self._predict_first_position(sequence, matched_count)
+        if (start := max(starts)) < matched_count:
+            # Rows that are repeated only because a replica's report is pending are no cache miss.
+            available_count = self._inventory.count_available_tokens(sequence.blocks)
+            if available_count - start <= FREE_LAG:
+                return available_count
+        return start
+
     def count_rebuilding_sequences(self) -> int:
         """Return how many answers are interrupted until their KV is recomputed."""
         return sum(map(self._is_rebuilding, self.sequences))
@@ -217,6 +233,17 @@ class CursorTable:
         cursors = self._cursors[sequence].values()
         is_prefilling = any(cursor.is_prefilling or cursor.prefill_owner for cursor in cursors)
         return is_prefilling and sequence.output_count > 0
+
+    def _predict_first_position(self, sequence: Sequence, matched_count: int) -> int:
+        """For a waiting sequence. Other running sequences supply the blocks that it shares."""
+        block_size = self._inventory.block_size
+        matched_blocks = sequence.blocks[: matched_count // block_size]
+        depth = sum(block.reference_count - block.pin_count > 1 for block in matched_blocks)
+        chain = sequence.blocks[depth:]
+        counts = self._inventory.count_computed_tokens(chain)
+        if route := self.router.find_route(counts, next(iter(self._cursors[sequence]))):
+            return depth * block_size + min(counts[replica_id] for replica_id in route)
+        return depth * block_size + self._inventory.count_available_tokens(chain)
 
     def _is_repeating_prompt(self, cursor: Cursor) -> bool:
         """Return whether an earlier route gave the first token, and left `cursor` among prompts."""

@@ -126,16 +126,17 @@ class Scheduler:
         # After a mismatch, other cached blocks may be damaged too.
         uses_cache = not self._output_policy.has_mismatch(sequence)
         self._saver.protect_chains()
-        cached_count = self._kv.allocate_sequence(sequence, uses_cache=uses_cache)
-        if cached_count is None:
+        matched_count = self._kv.allocate_sequence(sequence, uses_cache=uses_cache)
+        if matched_count is None:
             self._output_policy.remove_sequence(sequence)
             self._assignments.record_decline(assignment_id)
             return
         self._assignments.add_assignment(assignment_id, sequence)
-        finish_load = partial(self._finish_load, sequence, cached_count)
-        if not (uses_cache and self._loader.start_load(sequence, cached_count, finish_load)):
-            self._confirm_sequence(sequence, cached_count)
+        finish_load = partial(self._finish_load, sequence, matched_count)
+        is_loading = uses_cache and self._loader.start_load(sequence, matched_count, finish_load)
         self._cursors.add_sequence(sequence)
+        if not is_loading:
+            self._confirm_sequence(sequence, matched_count)
         if sequence.output_count and not self._has_result:
             self._resume_ends_at = self._clock.now + RESUME_DURATION_S
 
@@ -157,14 +158,16 @@ class Scheduler:
             self._output_policy.discard_outputs(sequence)
             self.start_sequence(assignment_id, sequence)
 
-    def _finish_load(self, sequence: Sequence, cached_count: int, loaded_count: int | None) -> None:
-        if loaded_count is not None:
-            self._counters["loaded_tokens"] += loaded_count
-            self._confirm_sequence(sequence, cached_count + loaded_count)
+    def _finish_load(self, sequence: Sequence, matched_count: int, is_running: bool) -> None:
         self._cursors.route_new_cursors()
+        if is_running:
+            self._confirm_sequence(sequence, matched_count)
 
-    def _confirm_sequence(self, sequence: Sequence, cached_count: int) -> None:
+    def _confirm_sequence(self, sequence: Sequence, matched_count: int) -> None:
+        cached_count = self._cursors.count_cached_tokens(sequence, matched_count)
         self._assignments.record_start(sequence, cached_count)
+        if cached_count > matched_count:
+            self._counters["loaded_tokens"] += cached_count - matched_count
         self._counters["prefix_cache_queries"] += len(sequence.tokens)
         self._counters["prefix_cache_hits"] += cached_count
 

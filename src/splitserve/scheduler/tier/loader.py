@@ -24,25 +24,22 @@ class ChainLoader:
         self._client = client
 
     def start_load(
-        self, sequence: Sequence, cached_count: int, handle_end: Callable[[int | None], None]
+        self, sequence: Sequence, matched_count: int, handle_end: Callable[[bool], None]
     ) -> bool:
-        """Load the blocks after `cached_count` tokens. Return False if too few are full.
+        """Load the blocks after `matched_count` tokens. Return False if too few are full.
 
-        `handle_end` gets the number of loaded tokens, or None if the sequence has stopped.
+        `handle_end` gets whether the sequence still uses these blocks.
         """
 
         def finish_load() -> None:
             self.running_count -= 1
             for block in chain[start:]:
                 block.set_loading(False)
-            if chain[-1] in sequence.blocks:
-                handle_end(max(self._inventory.count_available_tokens(chain) - cached_count, 0))
-            else:
-                handle_end(None)
+            handle_end(chain[-1] in sequence.blocks)
 
         block_size = self._inventory.block_size
         chain, token_count = list(sequence.blocks), len(sequence.tokens) - 1
-        start = cached_count // block_size
+        start = matched_count // block_size
         if token_count // block_size - start < MIN_LOADED_BLOCKS or not self._client.has_workers:
             return False
         for block in chain[start:]:
