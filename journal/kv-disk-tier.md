@@ -77,9 +77,11 @@ With the partial block, the full run of 120 conversations had no wrong token, qu
 A ring loads a conversation into its backups on disk too, one block per tick, before the session starts. That keeps
 the redundancy, but is slower than on pairs. A loaded block is also written again to the block store.
 
-## An open race
+## Probes evicted unsaved blocks
 
 On oversubscribed cores, the system test of the tier failed in 17 of 31 runs, because a block was evicted before its
-save. That costs a recomputation, not a token. A probe step allocates its block without pinning the unsaved chains,
-which is the suspected cause. Calling `protect_chains` before each probe was tried. In the simulation of a takeover,
-a follow-up then found no cached tokens, so that change was not kept.
+save. That cost a recomputation, not a token. The cause was confirmed: two idle latency probes each evicted a block.
+After the fix in commit e7555fd, the test passed 20 of 20 runs.
+
+The first attempt called `protect_chains` before each probe. In the simulation of a takeover, a follow-up then found no
+cached tokens, so that change was not kept.

@@ -23,6 +23,7 @@ from tests.scheduler.harness import (
     TAGS,
     SchedulerHarness,
     create_request,
+    create_sequence,
     get_first_position,
 )
 
@@ -197,8 +198,12 @@ def test_kv_of_a_fenced_worker_is_no_cache_hit(is_fenced, expected_count):
     harness.start_sequence([1, 2, 3], max_tokens=1)
     harness.finish_step(*harness.take_steps(), 7)
     harness.send_command(RemoveMember(0, is_fenced))
+    match = harness.core.kv.blocks.index.match_prefix(create_sequence([1, 2, 3, 4]))
+    assert match.length == expected_count
+    # The other replica lacks this KV in both cases, so the sequence computes it.
     assignment_id = harness.start_sequence([1, 2, 3, 4])
-    assert harness.cached_counts[assignment_id] == expected_count
+    harness.advance_time(0.05)
+    assert harness.cached_counts[assignment_id] == get_first_position(harness.take_steps()[0]) == 0
 
 
 @pytest.mark.parametrize(
