@@ -54,6 +54,23 @@ contexts were idle for up to six minutes. When they all returned within 3 s, 54 
 Wrong guesses were starvation by the prefill budget, and a prefix index lost in a takeover. Idle contexts kept their KV
 through two takeovers with simultaneous worker failures, both in virtual time and on a local ring.
 
-**Open.** A sequence starts at the least KV along its route, so one empty tier costs each evicted conversation a whole
-recomputation, although the neighbours' tiers have those layers. Its `cached_tokens` still reports them as loaded. A fix
-needs a wait for the repair after a load, and fetches from backups that are on disk.
+## One empty tier
+
+A sequence starts at the least KV along its route, so one empty tier cost each evicted conversation a whole recomputation,
+although the neighbours' tiers had those layers. In the simulation, a follow-up ran 89 rows instead of 6, and its
+`cached_tokens` was still 83.
+
+**The count** came from the best replica of each shard, or without a load from the prefix index alone. Pairs therefore had
+the same error once both replicas of a shard had lost a cached block. It is now the sequence's first position on its
+route. Up to seven rows that are repeated only because a replica's report is pending still count as cached, so that an
+immediate follow-up has a stable count.
+
+| Option for the load | Verdict |
+|---|---|
+| After the load, wait until the repair has brought the route what the loaded backups have | Chosen. It needs no new message. The wait ends after 3 s without progress. The follow-up runs 6 rows again |
+| The repair also fetches from backups on disk | Not built. A fetch is answered at once from memory, in another format than the stored pages, and the rules for lag assume that |
+| The tiers exchange pages | Not built. It is a second path for KV between workers, with its own pacing and fencing |
+| Relay the pages through the scheduler | Rejected. They would delay its polls and steps |
+
+**Open.** If any backup of the worker's layers is only on disk, as with a large model in little memory, each such
+conversation is still recomputed once.

@@ -6,6 +6,7 @@ import pytest
 
 from splitserve.placement.replication import Replication
 from splitserve.protocol.session import DeleteSession
+from splitserve.scheduler.tier.client import TRANSFER_TIMEOUT_S
 from splitserve.sessions.admission.controller import PREEMPTED
 from tests.simulation.disk_tier import TierRingWorld, TierWorld
 from tests.simulation.model import BLOCK_SIZE
@@ -18,6 +19,8 @@ PARTIAL_COUNT = 3  # The tokens of its answer that have KV.
 
 @pytest.fixture(params=["pairs", "ring"])
 def world(request, tmp_path):
+    if request.param == "ring-in-memory":  # All of its backups are loaded.
+        return TierRingWorld(tmp_path, 1, worker_count=3, spare_count=0, extra_layers=6)
     if request.param == "ring":
         return TierRingWorld(tmp_path, 1, worker_count=3, spare_count=0)
     return TierWorld(tmp_path, 2, Replication.STREAM, group_counts=(1,), copy_counts=(2,))
@@ -87,6 +90,25 @@ def test_cached_tokens_exclude_recomputed_tokens(world, gateway, turns, worker_i
     cached_count, skipped_count = measure_follow_up(world, gateway, turns[turn_index])
     assert cached_count == skipped_count
     assert world.sum_counter("loaded_tokens") <= skipped_count
+
+
+@pytest.mark.parametrize("world", ["pairs", "ring-in-memory"], indirect=True)
+@pytest.mark.parametrize("worker_id", [0, 1])
+def test_follow_up_loads_from_the_other_tiers_after_a_disk_loss(world, gateway, turns, worker_id):
+    replace_disks(world, [worker_id])
+    counts = [measure_follow_up(world, gateway, turn)[1] for turn in turns[:3]]
+    assert counts == [STORED_COUNT + PARTIAL_COUNT] * 3
+
+
+@pytest.mark.parametrize("world", ["ring-in-memory"], indirect=True)
+def test_follow_up_is_recomputed_if_the_repair_makes_no_progress(
+    world, gateway, turns, monkeypatch
+):
+    replace_disks(world, [0])
+    monkeypatch.setattr(world.list_groups()[0]._repair, "scan_replicas", list)
+    started_at = world.engine.now
+    assert measure_follow_up(world, gateway, turns[0])[1] == 0
+    assert world.engine.now - started_at < TRANSFER_TIMEOUT_S + 1
 
 
 def test_follow_up_loads_the_partial_last_block(world, gateway):

@@ -96,13 +96,15 @@ class SchedulerCore:
         self.assignments = AssignmentTable(clock, topology.group_count)
         self._tier = TierClient(clock, start.epoch, self.workers, self.detector)
         self._saver = ChainSaver(clock, placement, self.kv.blocks, self._tier)
-        self._loader = ChainLoader(self.kv.blocks, inventory, self._tier)
         self._tier_timer = IntervalTimer(clock, TIER_INTERVAL_S)
         self._isolation = IsolationTable()
         self.routing = self._create_route_controller()
         router = self.routing.build_initial_router()
         self.cursors = CursorTable(
             clock, policy, router, inventory, self._isolation, self.steps, self.counters
+        )
+        self._loader = ChainLoader(
+            clock, self.kv.blocks, inventory, self.replicas, self.cursors, self._tier
         )
         self._depth = PipelineDepth(clock, topology, settings.pipeline_depth)
         self._output_policy = (
@@ -235,6 +237,7 @@ class SchedulerCore:
         if not any(self.cursors.router.preferred_routes):  # The disks may be loading layers.
             self._tier.extend_deadlines(TIER_INTERVAL_S)
         self._tier.handle_tick()
+        self._loader.handle_tick()
         self._saver.start_saves()
 
     def _try_finish_recovery(self) -> None:

@@ -264,7 +264,7 @@ class CursorTable:
     def _route_cursor(self, previous: Cursor, ignored_lag: int = 0) -> None:
         """Replace a cursor with one on its cheapest route, unless it is already on that route."""
         sequence, replica_index = previous.sequence, previous.replica_index
-        if previous.pipeline is None and any(block.is_loading for block in sequence.blocks):
+        if previous.pipeline is None and any(block.load_phase for block in sequence.blocks):
             self._cursors[sequence][replica_index] = previous.create_waiter(prefill_owner=None)
             return
         computed_counts = self._inventory.count_computed_tokens(sequence.blocks)

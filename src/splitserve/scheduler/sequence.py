@@ -5,11 +5,17 @@ from __future__ import annotations
 from array import array
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from enum import Enum, auto
 from typing import NamedTuple
 
 from splitserve.placement.topology import Route
 from splitserve.protocol.session import FinishReason, SessionRequest
 from splitserve.protocol.worker.blocks import BlockHeader
+
+
+class LoadPhase(Enum):
+    READ = auto()  # Each replica reads the block from its own disk tier.
+    REPAIR = auto()  # The replicas whose tier lacked it fetch it from the others.
 
 
 @dataclass(slots=True, eq=False)
@@ -24,12 +30,12 @@ class Block:
     lookup_key: tuple[int | str, int] | None = None
     reference_count: int = 0
     pin_count: int = 0  # Those of its references that await a save to the disk tier.
-    is_loading: bool = False  # From the disk tier. Its sequences wait.
+    load_phase: LoadPhase | None = None  # While it is set, the block's new sequences wait.
     child_count: int = 0
     is_erased: bool = False  # Its session is gone, so it is freed once nothing depends on it.
 
-    def set_loading(self, is_loading: bool) -> None:
-        self.is_loading = is_loading
+    def set_load_phase(self, phase: LoadPhase | None) -> None:
+        self.load_phase = phase
 
     def list_chain(self) -> list[Block]:
         """Return the blocks from the root to this one."""

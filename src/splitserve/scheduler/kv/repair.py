@@ -16,7 +16,7 @@ from splitserve.scheduler.interface import SendToWorker
 from splitserve.scheduler.kv.block_manager import BlockManager
 from splitserve.scheduler.kv.inventory import KvInventory
 from splitserve.scheduler.replicas import Replica, ReplicaTable
-from splitserve.scheduler.sequence import Block
+from splitserve.scheduler.sequence import Block, LoadPhase
 
 logger = logging.getLogger(__name__)
 
@@ -141,7 +141,8 @@ class KvRepair:
         exempt_blocks = [block.header.block for block in self._blocks.list_idle_excess_blocks()]
         # Each replica loads these from its own disk.
         for cursor in self._cursors.list_unrouted_cursors():
-            exempt_blocks += [b.header.block for b in cursor.sequence.blocks if b.is_loading]
+            blocks = cursor.sequence.blocks
+            exempt_blocks += [b.header.block for b in blocks if b.load_phase is LoadPhase.READ]
         if self._policy.is_mirrored:
             # Mirrored routes drift apart during a long prompt, and each is to compute its own KV.
             exempt_blocks += self._list_prefilling_blocks()
