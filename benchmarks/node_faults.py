@@ -8,7 +8,10 @@ The row `forced` hands the leadership over every 5 s, and `healthy` has one peri
 Every token is compared with the reference.
 
 Clients stay with the gateway that they have moved to, so most gateway faults hit all of them.
-In the rows that freeze a gateway, every session uses `splitserve.client`.
+In the rows that freeze a gateway, the sessions share one `splitserve.client` per first gateway.
+
+The clients' process collects garbage only between periods. Each period records that process's
+longest pause and the CPU time in it: a pause without CPU time is the host's.
 
 --output gets periods.jsonl and table.md, which are updated after each fault, and the history.
 """
@@ -16,6 +19,7 @@ In the rows that freeze a gateway, every session uses `splitserve.client`.
 import asyncio
 import contextlib
 import functools
+import gc
 import json
 import logging
 import os
@@ -23,6 +27,7 @@ import resource
 import signal
 import statistics
 import sys
+import time
 from pathlib import Path
 from typing import NamedTuple
 
@@ -32,6 +37,7 @@ import psutil
 
 from benchmarks import harness
 from splitserve.bench.client import Client
+from splitserve.bench.driver import LAG_INTERVAL_S
 from splitserve.bench.history import Fault
 from splitserve.client import AsyncClient, GatewayError
 from splitserve.cluster.manifest import read_manifest
@@ -45,6 +51,7 @@ SHADOW_START_S = 4.0  # The status does not show whether the active coordinator 
 RESTORE_TIMEOUT_S = 180.0
 POLL_INTERVAL_S = 0.05
 FORCED_INTERVAL_S = 5.0
+CATCH_UP_S = 0.2  # After a garbage collection, for the clients to read what arrived during it.
 MACHINE_ROLES = ("coordinator", "worker", "log", "gateway")
 FROZEN_GATEWAY_ROWS = ("gateway-pause", "machine-pause")
 DEFAULT_ROWS = (
@@ -83,26 +90,32 @@ class Period(NamedTuple):
     refusal_count: int
     broken_stream_count: int
     has_takeover: bool
+    client_pause_ms: int
+    client_pause_cpu_ms: int
 
 
 class SwitchingClient(Client):
-    """Runs its next turns through `splitserve.client` while `should_use_library` is set."""
+    """Runs its next turns through `library_client` once that is set."""
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        self.should_use_library = self.is_using_library = False
+        self.library_client = None
+        self.is_using_library = False
         self.recent_turns = []
+
+    async def _record_stored_position(self, turn, session_path):
+        """Resume with one request, as real clients do. It fails if the log lacks the position."""
 
     async def _complete_turn(self, turn, plan, data):
         self.recent_turns.append(turn)
-        self.is_using_library = self.should_use_library
+        self.is_using_library = self.library_client is not None
         if not self.is_using_library:
             await super()._complete_turn(turn, plan, data)
             return
-        index = self.index % len(self._urls)
         try:
-            async with AsyncClient(self._urls[index:] + self._urls[:index]) as client:
-                async for output in client.stream_completion(**msgspec.json.decode(data)):
+            stream = self.library_client.stream_completion(**msgspec.json.decode(data))
+            async with contextlib.aclosing(stream):
+                async for output in stream:
                     turn.session_id = output.session_id
                     for token_id in output.token_ids:
                         turn.append_token(token_id, self._history.get_time())
@@ -165,31 +178,43 @@ class Scenario:
     def __init__(self, options, target, run):
         self.periods, self.errors = [], []
         self._options = options
-        self._gateway_count = len(target.urls)
+        self._urls = target.urls
         self._injector = Injector(target, options.output)
         self._run = run
         self._get_time = run.history.get_time
         self._status = None  # The last healthy one.
+        self._longest_pause = 0.0, 0.0  # Of this process in this period: duration and CPU time.
 
     async def run_rows(self):
-        options = self._options
+        options, urls = self._options, self._urls
         counts = dict.fromkeys(options.rows, options.count)
         counts["forced"] = round(options.forced_duration / FORCED_INTERVAL_S)
         counts["healthy"] = options.healthy_minutes
-        async with self._run.apply_load(should_drain=False):
+        async with contextlib.AsyncExitStack() as stack:
+            library_clients = [
+                await stack.enter_async_context(AsyncClient(urls[index:] + urls[:index]))
+                for index in range(len(urls))
+            ]
+            await stack.enter_async_context(self._run.apply_load(should_drain=False))
+            stack.callback(asyncio.create_task(self._measure_pauses()).cancel)
+            stack.callback(gc.enable)
+            gc.disable()
             try:
                 for row in sorted(counts, key=FROZEN_GATEWAY_ROWS.__contains__):
+                    if row in FROZEN_GATEWAY_ROWS:
+                        await self._switch_to_library(library_clients)
                     await self._run_row(row, counts[row])
             except TimeoutError as error:  # The tokens so far are still checked.
                 self.errors.append(f"{row}: {error}")
 
     async def _run_row(self, row, count):
-        if row in FROZEN_GATEWAY_ROWS:
-            await self._switch_to_library()
-        elif count and row.startswith(("scheduler", "forced")):
+        if count and row.startswith(("scheduler", "forced")):
             await asyncio.sleep(SHADOW_START_S)
         await self._wait_until_restored()
         for index in range(count):
+            gc.collect()
+            await asyncio.sleep(CATCH_UP_S)
+            self._longest_pause = 0.0, 0.0
             start_s, coordinator = self._get_time(), self._status.coordinator
             try:
                 await self._run_period(row, index)
@@ -208,7 +233,7 @@ class Scenario:
         elif row == "forced":
             async with self._record_faults("handover", {"coordinator": self._status.coordinator}):
                 self._injector.get_process(self._status.coordinator).send_signal(signal.SIGUSR1)
-                await asyncio.sleep(FORCED_INTERVAL_S - HEALTHY_DURATION_S)
+                await asyncio.sleep(FORCED_INTERVAL_S - HEALTHY_DURATION_S - CATCH_UP_S)
         else:
             subject, action = row.split("-", 1)
             roles = MACHINE_ROLES if subject == "machine" else [subject]
@@ -228,9 +253,16 @@ class Scenario:
             fault = Fault(action, role, [node], None, False, start_s, end_s, self._get_time())
             self._run.history.write_record(fault)
 
-    async def _switch_to_library(self):
+    async def _measure_pauses(self):
+        while True:
+            due_s, cpu_s = self._get_time() + LAG_INTERVAL_S, time.thread_time()
+            await asyncio.sleep(LAG_INTERVAL_S)
+            pause = self._get_time() - due_s, time.thread_time() - cpu_s
+            self._longest_pause = max(self._longest_pause, pause)
+
+    async def _switch_to_library(self, library_clients):
         for client in self._run.clients:
-            client.should_use_library = True
+            client.library_client = library_clients[client.index % len(library_clients)]
         async with asyncio.timeout(RESTORE_TIMEOUT_S):
             while not all(client.is_using_library for client in self._run.clients):
                 await asyncio.sleep(POLL_INTERVAL_S)
@@ -240,7 +272,7 @@ class Scenario:
         start_s = unhealthy_s = self._get_time()
         while (now := self._get_time()) < start_s + RESTORE_TIMEOUT_S:
             statuses = self._run.monitor.get_statuses(now - HEALTHY_DURATION_S)
-            if [status.state for status in statuses] != ["healthy"] * self._gateway_count:
+            if [status.state for status in statuses] != ["healthy"] * len(self._urls):
                 unhealthy_s = now
             elif now >= unhealthy_s + HEALTHY_DURATION_S:
                 self._status = statuses[0]
@@ -277,6 +309,7 @@ class Scenario:
             event_kinds.count("refused"),
             event_kinds.count("broken"),
             self._status.coordinator != coordinator,
+            *(round(1000 * duration_s) for duration_s in self._longest_pause),
         )
 
 
@@ -288,6 +321,7 @@ def summarize_rows(all_periods):
             "Count": len(periods),
             "Median gap, ms": round(statistics.median(period.gap_ms for period in periods)),
             "Worst gap, ms": max(period.gap_ms for period in periods),
+            "Worst client pause, ms": max(period.client_pause_ms for period in periods),
             "Worst first token, s": max(period.first_token_s for period in periods),
             "Refusals": sum(period.refusal_count for period in periods),
             "Broken streams": sum(period.broken_stream_count for period in periods),
@@ -342,7 +376,6 @@ def main():
                 history_path=options.output / "history",
             )
     harness.print_table(summarize_rows(scenario.periods))
-    print(f"\nLongest pause of the clients' process: {1000 * history.end.max_driver_lag_s:.0f} ms")
     for error in scenario.errors:
         print(f"Not measured: {error}")
     if not options.defer_check:
