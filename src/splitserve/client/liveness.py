@@ -14,8 +14,7 @@ import aiohttp
 SILENCE_S = 0.15  # Without a byte on any of the gateway's connections, before a probe.
 CHECK_INTERVAL_S = 0.05
 # Waits are counted in intervals, so that a pause of this process is not taken for the gateway's.
-PROBE_INTERVAL_COUNT = 2  # Until the other gateways are probed.
-COMPARISON_INTERVAL_COUNT = 3  # After one of them has responded.
+COMPARISON_INTERVAL_COUNT = 2  # After another gateway has responded.
 PROBE_TIMEOUT_S = 2.0
 
 
@@ -63,18 +62,24 @@ class LivenessMonitor:
             self._silent_since = time.monotonic()
 
     async def _is_unresponsive(self) -> bool:
-        probe = asyncio.create_task(self._probe_gateway(self._url))
+        probes = [asyncio.create_task(self._probe_gateway(self._url))]
         others: list[asyncio.Task[bool]] = []
         try:
-            if await _wait_for_response(probe, PROBE_INTERVAL_COUNT):
+            if await _wait_for_response(probes, CHECK_INTERVAL_S):
                 return False
+            # If the first probe has lost a packet, a second one is faster than its retransmission.
+            probes.append(asyncio.create_task(self._probe_gateway(self._url)))
             others = [asyncio.create_task(self._probe_gateway(url)) for url in self._other_urls]
             while not any(map(_has_response, others)):
-                if await _wait_for_response(probe, 1) or all(map(_has_failed, others)):
+                if any(map(_has_response, probes)) or all(task.done() for task in others):
                     return False
-            return not await _wait_for_response(probe, COMPARISON_INTERVAL_COUNT)
+                await _wait_for_response(probes + others)
+            for _ in range(COMPARISON_INTERVAL_COUNT):
+                if await _wait_for_response(probes, CHECK_INTERVAL_S):
+                    return False
+            return True
         finally:
-            for task in (probe, *others):
+            for task in probes + others:
                 task.cancel()
 
     async def _probe_gateway(self, url: str) -> bool:
@@ -93,11 +98,11 @@ def _has_response(probe: asyncio.Task[bool]) -> bool:
     return probe.done() and probe.result()
 
 
-def _has_failed(probe: asyncio.Task[bool]) -> bool:
-    return probe.done() and not probe.result()
-
-
-async def _wait_for_response(probe: asyncio.Task[bool], interval_count: int) -> bool:
-    for _ in range(interval_count):
-        await asyncio.wait([probe], timeout=CHECK_INTERVAL_S)
-    return _has_response(probe)
+async def _wait_for_response(
+    probes: Sequence[asyncio.Task[bool]], timeout_s: float | None = None
+) -> bool:
+    """Wait until one more probe ends. Return whether any of `probes` has a response."""
+    pending = [probe for probe in probes if not probe.done()]
+    if pending and not any(map(_has_response, probes)):
+        await asyncio.wait(pending, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+    return any(map(_has_response, probes))
