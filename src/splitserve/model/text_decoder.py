@@ -5,6 +5,8 @@ from collections.abc import Sequence
 
 from splitserve.model.tools.parser import ToolCall, ToolCallParser, ToolSettings
 
+MAX_PENDING_BYTE_COUNT = 3  # Of an incomplete UTF-8 character.
+
 
 class TextDecoder:
     """Decodes one stream of tokens. The text ends before the first stop string."""
@@ -12,7 +14,7 @@ class TextDecoder:
     def __init__(self, token_bytes: Sequence[bytes], stop: Sequence[str]) -> None:
         self._token_bytes = token_bytes
         self._stop = stop
-        self._can_stop = bool(stop)
+        self.can_stop = bool(stop)
         self._utf8_decoder = codecs.getincrementaldecoder("utf-8")(errors="replace")
         self._pending_text = ""
         self.stopped = False
@@ -25,7 +27,7 @@ class TextDecoder:
 
     def push_tokens(self, token_ids: Sequence[int]) -> tuple[str, int]:
         """Push tokens until `stopped`. Return the new text, and the number of tokens used."""
-        if not self._can_stop:  # A gateway's failure makes another one replay many answers at once.
+        if not self.can_stop:
             data = b"".join(map(self._token_bytes.__getitem__, token_ids))
             return self._utf8_decoder.decode(data), len(token_ids)
         text = ""
@@ -34,6 +36,16 @@ class TextDecoder:
             if self.stopped:
                 return text, count
         return text, len(token_ids)
+
+    def skip_tokens(self, token_ids: Sequence[int]) -> None:
+        """Like `push_tokens`, but decode only the last bytes. Requires `can_stop` to be False."""
+        data = b""
+        for token_id in reversed(token_ids):
+            data = self._token_bytes[token_id] + data
+            if len(data) >= MAX_PENDING_BYTE_COUNT:
+                self._utf8_decoder.reset()
+                break
+        self._utf8_decoder.decode(data)
 
     def flush_text(self) -> str:
         """Return the remaining text after the last token. An incomplete character is U+FFFD."""
@@ -63,7 +75,7 @@ class ToolCallDecoder(TextDecoder):
         self, token_bytes: Sequence[bytes], stop: Sequence[str], settings: ToolSettings
     ) -> None:
         super().__init__(token_bytes, stop)
-        self._can_stop = True
+        self.can_stop = True
         self._parser = ToolCallParser(settings)
         self.tool_calls = self._parser.calls
 

@@ -105,6 +105,7 @@ class Connection(asyncio.BufferedProtocol):
         self._is_close_requested = False
         self._last_request_id = 0
         self._pending_replies: dict[int, asyncio.Future[Envelope | None]] = {}
+        self._queued_frames: list[bytes] = []
         self._closed = asyncio.Event()
 
     def set_sender(self, sender: SenderIdentity) -> None:
@@ -123,6 +124,12 @@ class Connection(asyncio.BufferedProtocol):
     def send_messages(self, messages: Iterable[Any]) -> None:
         """Like `send_message`, with one system call for all of them."""
         self._write_frames(b"".join(self._encode_frame(FrameKind.MESSAGE, 0, m) for m in messages))
+
+    def queue_message(self, message: Any) -> None:
+        """Like `send_message`, with one system call per iteration of the event loop."""
+        self._queued_frames.append(self._encode_frame(FrameKind.MESSAGE, 0, message))
+        if len(self._queued_frames) == 1:
+            asyncio.get_running_loop().call_soon(self._write_frames, b"")
 
     async def send_request(self, message: Any) -> Any:
         """Return the reply, or raise `RemoteError` or `ConnectionError`. Has no timeout."""
@@ -215,8 +222,10 @@ class Connection(asyncio.BufferedProtocol):
         return encode_frame(kind, epoch, incarnation, request_id, _encode_body(message))
 
     def _write_frames(self, data: bytes) -> None:
+        if self._queued_frames:  # They were sent first.
+            data, self._queued_frames = b"".join([*self._queued_frames, data]), []
         # A failed transport is closing for one loop iteration before `connection_lost`.
-        if not self.is_open or self._transport.is_closing():
+        if not data or not self.is_open or self._transport.is_closing():
             return
         self._checks_since_write = 0
         self._transport.write(data)

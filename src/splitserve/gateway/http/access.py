@@ -3,6 +3,7 @@
 The gateway has only pure ASGI middleware: `@app.middleware` quadruples a stream chunk's CPU time.
 """
 
+import functools
 import re
 from collections import defaultdict
 from collections.abc import Sequence
@@ -113,6 +114,7 @@ def _check_origin(headers: Headers) -> None:
         raise ApiError(403, "origin_not_allowed", message, "Origin")
 
 
+@functools.lru_cache(maxsize=16)
 def _names_loopback(pattern: re.Pattern[str], value: str) -> bool:
     match = pattern.fullmatch(value)
     return match is not None and is_loopback(match["ipv6"] or match["host"])

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import fcntl
+import io
 import math
 import socket
 import sys
@@ -58,6 +59,7 @@ class HttpConnection(HttpToolsProtocol):
         self._is_closed = False
         self._was_acknowledged_at_eof = False
         self._scope_count = 0  # A request's cleanup can overlap the start of the next.
+        self._request_timeouts: set[asyncio.Timeout] = set()
         self._read_deadline = time.monotonic() + HEADER_TIMEOUT_S
         self._send_deadline = math.inf
         self._unsent_size = 0
@@ -71,6 +73,28 @@ class HttpConnection(HttpToolsProtocol):
         finally:
             self._scope_count -= 1
             self._owner.set_evictable(self, is_evictable=not self._scope_count)
+
+    @contextlib.contextmanager
+    def expire_on_disconnect(self, timeout: asyncio.Timeout) -> Iterator[None]:
+        """Cancel a request whose body has been read. Unlike ASGI's `receive`, it needs no task."""
+        if self._is_closed:
+            timeout.reschedule(0)
+        self._resume_reading()  # The body's last part may have paused it.
+        self._request_timeouts.add(timeout)
+        try:
+            yield
+        finally:
+            self._request_timeouts.remove(timeout)
+
+    @contextlib.contextmanager
+    def capture_response(self) -> Iterator[io.BytesIO]:
+        """Collect what ASGI's `send` would write, so that the caller can join it with more."""
+        cycle, buffer = self.cycle, io.BytesIO()
+        cycle.transport = cast(asyncio.Transport, buffer)
+        try:
+            yield buffer
+        finally:
+            cycle.transport = self.transport
 
     def discard_request(self) -> None:
         """Free the current request's headers and body, and ignore the rest of its body."""
@@ -143,6 +167,8 @@ class HttpConnection(HttpToolsProtocol):
         self._is_closed = True
         self._owner.remove_connection(self)
         super().connection_lost(exc)
+        for timeout in self._request_timeouts:
+            timeout.reschedule(0)
         if not self.cycle or self.cycle.response_complete:
             self._release_headers()
 

@@ -1,7 +1,6 @@
 """Runs a route for as long as its client is connected, and then frees what the request held."""
 
 import asyncio
-import contextlib
 
 from starlette.requests import ClientDisconnect, Request
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
@@ -35,20 +34,20 @@ class LifetimeMiddleware:
             except ApiError as error:
                 await error.build_response()(scope, receive, send)
                 return
-            await self._run_until_disconnect(scope, receive, send)
+            await self._run_until_disconnect(connection, scope, send)
             request_scope.release_body()
             await _drain_response(connection, request_scope)
 
-    async def _run_until_disconnect(self, scope: Scope, receive: Receive, send: Send) -> None:
-        route = asyncio.ensure_future(self._app(scope, _wait_forever, send))
-        disconnect = asyncio.ensure_future(receive())  # No other message follows the body.
+    async def _run_until_disconnect(
+        self, connection: HttpConnection, scope: Scope, send: Send
+    ) -> None:
         try:
-            await asyncio.wait([route, disconnect], return_when=asyncio.FIRST_COMPLETED)
-        finally:
-            disconnect.cancel()
-            route.cancel()
-            with contextlib.suppress(asyncio.CancelledError):
-                await route
+            async with asyncio.timeout(None) as timeout:
+                with connection.expire_on_disconnect(timeout):
+                    await self._app(scope, _wait_forever, send)
+        except TimeoutError:
+            if not timeout.expired():
+                raise
 
 
 async def _wait_forever() -> Message:

@@ -61,7 +61,7 @@ class SessionRoutes:
         choices = await self._sessions.resume_choices(request, session_ids)
         for choice, position in zip(choices, positions, strict=True):
             _require_readable(choice.reader, len(choices))
-            await choice.reader.read_text(position)
+            await choice.reader.skip_tokens(position)
             if choice.reader.position != position and (position or not choice.close_if_finished()):
                 expected = f"at most {choice.reader.position} for choice {choice.index}"
                 raise requests.create_value_error(field, expected, position or END_POSITION)
@@ -158,5 +158,5 @@ def _parse_positions(field: str, text: str, choice_count: int) -> list[int | Non
 
 async def _summarize_sessions(readers: Sequence[SessionReader]) -> Response:
     for reader in readers:
-        await reader.read_text()
+        await reader.skip_tokens()
     return JsonResponse(CompletionEncoder(readers).build_summary())

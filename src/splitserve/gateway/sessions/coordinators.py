@@ -166,7 +166,7 @@ class CoordinatorPool:
         """Ignore further replies. Pass `unsubscribe=False` after the channel's final reply."""
         self._window.abandon_request(exchange.channel)
         if self._exchanges.pop(exchange.channel, None) and unsubscribe and self._active:
-            self._active.send_message(Unsubscribe(exchange.channel))
+            self._active.queue_message(Unsubscribe(exchange.channel))
 
     # rpc.connection.Handler
 
@@ -314,7 +314,7 @@ def _start_attempt(exchange: Exchange) -> Query:
 
 
 def _send_attempt(connection: Connection, exchange: Exchange) -> None:
-    connection.send_message(_start_attempt(exchange))
+    connection.queue_message(_start_attempt(exchange))  # A failed gateway's clients come together.
 
 
 def _send_batches(connection: Connection, requests: list[Query]) -> None:

@@ -74,10 +74,13 @@ class EventStream(Response):
         self._last_write_time = time.monotonic()
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        await send({"type": "http.response.start", "status": 200, "headers": _HEADERS})
+        with self._connection.capture_response() as buffer:
+            await send({"type": "http.response.start", "status": 200, "headers": _HEADERS})
+        headers = buffer.getvalue()
         for choice in self._choices:
             encode = partial(self._encode_first_events, choice)
-            self._write_events(await self._work_queue.run_call(encode))
+            self._write_events(await self._work_queue.run_call(encode), headers)
+            headers = b""
         for choice in self._choices:
             write = partial(self._write_tokens, choice)
             choice.subscription.set_change_handler(partial(self._work_queue.schedule_call, write))
@@ -130,10 +133,11 @@ class EventStream(Response):
                 return
         self._has_work.set()
 
-    def _write_events(self, events: bytes) -> None:
-        if events and not self._has_ended and not self._transport.is_closing():
+    def _write_events(self, events: bytes, headers: bytes = b"") -> None:
+        if (events or headers) and not self._has_ended and not self._transport.is_closing():
             self._last_write_time = time.monotonic()
-            self._transport.write(b"%x\r\n%b\r\n" % (len(events), events))  # An HTTP chunk.
+            chunk = b"%x\r\n%b\r\n" % (len(events), events) if events else b""
+            self._transport.write(headers + chunk)
 
     async def _write_until_finished(self) -> bytes:
         """Return the last events unsent, so that they share a write with the end of the body."""

@@ -28,8 +28,8 @@ class TokenUsage(NamedTuple):
 class SessionReader:
     """A cursor over `snapshot.token_ids`, which may grow between calls.
 
-    Decoding always starts at position 0. The text and the position of a stop string are then
-    functions of the log alone, and the same on every gateway and after every resume.
+    The result is always that of decoding from position 0. The text and the position of a stop
+    string are then functions of the log alone, and the same on every gateway and after a resume.
     """
 
     def __init__(
@@ -85,6 +85,15 @@ class SessionReader:
             new_text, _ = await self.work_queue.run_call(read)
             text += new_text
         return text
+
+    async def skip_tokens(self, end_position: int | None = None) -> None:
+        """Like `read_text`, without the text. A failed gateway's streams all need it at once."""
+        if self._decoder.can_stop:
+            await self.read_text(end_position)
+        else:
+            token_ids = self.snapshot.token_ids[self.position : end_position]
+            self._decoder.skip_tokens(token_ids)
+            self.position += len(token_ids)
 
     def flush_text(self) -> str:
         """Return the text that the decoder held back. Call it after the last token."""
