@@ -1,3 +1,4 @@
+import itertools
 from datetime import date
 
 import pytest
@@ -31,6 +32,22 @@ def test_character_that_spans_tokens_is_emitted_once_complete(tokenizer):
 @given(data=st.binary())
 def test_invalid_utf8_decodes_as_in_one_call(tokenizer, data):
     assert decode_tokens(tokenizer.create_decoder(), data) == data.decode(errors="replace")
+
+
+@seeded
+@given(data=st.data(), parts=st.lists(st.sampled_from(["a", "é", "€", "😀"]), max_size=6))
+def test_skipping_tokens_leaves_the_state_of_decoding_them(data, parts):
+    content = b"".join(part.encode()[: data.draw(st.integers(1, 4))] for part in parts)
+    offsets = sorted(data.draw(st.lists(st.integers(0, len(content)), max_size=12)))
+    pieces = [content[start:end] for start, end in itertools.pairwise([0, *offsets, None])]
+    token_ids = range(len(pieces))
+    for start, end in itertools.combinations(range(len(pieces) + 1), 2):
+        expected, actual = TextDecoder(pieces, ()), TextDecoder(pieces, ())
+        expected.push_tokens(token_ids[:end])
+        actual.push_tokens(token_ids[:start])
+        actual.skip_tokens(token_ids[start:end])
+        assert actual.push_tokens(token_ids[end:]) == expected.push_tokens(token_ids[end:])
+        assert actual.flush_text() == expected.flush_text()
 
 
 def test_possible_start_of_stop_string_is_withheld(tokenizer):

@@ -95,6 +95,19 @@ async def get_first_failure(credentials, port):
 
 
 @run_on_both_loops
+async def test_queued_messages_keep_their_order_among_sent_ones(credentials):
+    async with connect_pair(credentials) as (connection, server_handler):
+        connection.queue_message(b"a")
+        connection.send_message(b"b")
+        with pytest.raises(TypeError):
+            connection.queue_message(object())
+        connection.queue_message(b"c")
+        connection.queue_message(b"d")
+        messages = [(await server_handler.received.get()).message for _ in range(4)]
+        assert messages == [b"a", b"b", b"c", b"d"]
+
+
+@run_on_both_loops
 async def test_messages_arrive_in_order_with_epoch_and_incarnation(credentials):
     async with connect_pair(credentials) as (connection, server_handler):
         messages = [bytes([index]) * index**3 for index in range(80)]
