@@ -111,6 +111,11 @@ class Timeouts:
         return self.process_silence_s / 6
 
     @property
+    def gateway_silence_s(self) -> float:
+        """Until a new coordinator resumes sessions whose gateway may have failed."""
+        return 1.4 * self.gateway_report_interval_s
+
+    @property
     def worker_survey_interval_s(self) -> float:
         """Between two requests for each worker's version, clock and disk state."""
         return 20 * self.heartbeat_interval_s

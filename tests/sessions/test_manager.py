@@ -118,6 +118,40 @@ def test_session_is_stopped_and_unloaded_after_its_gateway_disconnects():
     assert not harness.manager.table.is_loaded(start.tag)
 
 
+def load_orphaned_sessions(harness, *sessions):
+    sessions_by_id = {stored.request.session_id: stored for stored in sessions}
+    harness.manager.handle_loaded_sessions(list(sessions_by_id), sessions_by_id)
+    harness.manager.table.resume_orphaned_sessions([*sessions_by_id, "absent"])
+    harness.execute_effects()
+
+
+def test_orphaned_session_has_new_tokens_when_its_client_resumes():
+    harness = ManagerHarness()
+    load_orphaned_sessions(harness, StoredSession(5, create_request(), 0, [7], None))
+    [(index, start)] = harness.list_starts()
+    harness.generate_token(index, start, position=2, token_id=8)
+    harness.commit_entries()
+    harness.send_command(GetSession(0, "session", "tenant", subscribe=True))
+    harness.manager.table.resume_orphaned_sessions(["session"])
+    harness.advance_time(2 * DETACH_TIMEOUT_S)
+    assert [reply.token_ids for reply in harness.replies] == [[7, 8]]
+    assert harness.commands == [(index, start)]
+
+
+def test_orphaned_session_stops_if_no_client_resumes_it():
+    harness = ManagerHarness()
+    load_orphaned_sessions(
+        harness,
+        StoredSession(5, create_request(), 0, [7], None),
+        StoredSession(6, create_request("finished"), 0, [7], "cancelled"),
+        StoredSession(7, create_request("too long", max_tokens=1000), 0, [7], None),
+    )
+    harness.advance_time(1.5 * DETACH_TIMEOUT_S)
+    [(_, start), (_, stop)] = harness.commands
+    assert (start.tag, stop) == (5, StopSequence(start.assignment_id))
+    assert not harness.manager.table.is_loaded(5)
+
+
 def test_deletion_that_follows_an_uncommitted_finish_frees_the_session_id():
     harness = ManagerHarness()
     _, start = start_answer(harness)

@@ -135,6 +135,8 @@ class CoordinatorCore:
                 self.sessions.remove_gateway(gateway_id)
             case events.SessionsLoaded(session_ids, sessions):
                 self.sessions.handle_loaded_sessions(session_ids, sessions)
+            case events.SessionsOrphaned(session_ids):
+                self.sessions.table.resume_orphaned_sessions(session_ids)
             case events.TagsLoaded(tags, tagged_sessions):
                 self.sessions.handle_loaded_tags(tags, tagged_sessions)
             case events.SessionsExpired(tags):

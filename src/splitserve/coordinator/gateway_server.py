@@ -1,6 +1,7 @@
 """The connections from gateways. They outlive a term, so that a takeover needs no reconnection."""
 
 import itertools
+import math
 import time
 from collections.abc import Callable
 
@@ -48,6 +49,8 @@ class GatewayServer:
         self._next_ids = itertools.count()
         self._ids: dict[Connection, int] = {}
         self._connections: dict[int, Connection] = {}
+        self._heard_at: dict[Connection, float] = {}
+        self._disconnected_at = -math.inf
         self._clock = Clock(time.monotonic(), max_advance_s=GATEWAY_REPORT_INTERVAL_S)
         self._registry = GatewayRegistry(self._clock)
         self._nodes: dict[Role, list[NodeStatus]] = {}
@@ -59,6 +62,11 @@ class GatewayServer:
             report = self._build_node_report()
             for connection in self._ids:
                 connection.send_message(report)
+
+    def has_lost_gateway(self, closed_since: float, silent_since: float) -> bool:
+        """Return whether a connection has closed, or has had no message, since those times."""
+        is_silent = any(heard_at < silent_since for heard_at in self._heard_at.values())
+        return is_silent or self._disconnected_at > closed_since
 
     def send_message(self, gateway_id: int, message: ToGateway) -> None:
         if connection := self._connections.get(gateway_id):
@@ -83,6 +91,7 @@ class GatewayServer:
 
     def handle_message(self, connection: Connection, envelope: Envelope) -> None:
         gateway_id = self._ids[connection]
+        self._heard_at[connection] = time.monotonic()
         match envelope.message:
             case LeaderReport() as report:
                 self._handle_leader_report(gateway_id, report)
@@ -104,6 +113,8 @@ class GatewayServer:
     def handle_close(self, connection: Connection) -> None:
         gateway_id = self._ids.pop(connection)
         del self._connections[gateway_id]
+        self._heard_at.pop(connection, None)
+        self._disconnected_at = time.monotonic()
         self._registry.record_disconnection(gateway_id)
         self._dispatch_event(GatewayDisconnected(gateway_id))
 

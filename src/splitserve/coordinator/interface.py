@@ -50,6 +50,13 @@ class EntriesCommitted:
 
 
 @dataclass(slots=True)
+class SessionsOrphaned:
+    """A gateway was lost with the previous coordinator, so these sessions may have a client."""
+
+    session_ids: Sequence[str]
+
+
+@dataclass(slots=True)
 class SessionsLoaded:
     session_ids: Sequence[str]
     sessions: Mapping[str, StoredSession]  # Those that exist.
@@ -75,6 +82,7 @@ Event = (
     | GatewayDisconnected
     | EntriesCommitted
     | SessionsLoaded
+    | SessionsOrphaned
     | TagsLoaded
     | SessionsExpired
 )

@@ -22,6 +22,7 @@ from splitserve.protocol.scheduler import GroupEvent, ShadowStatus, StartGroup
 from splitserve.protocol.session import ListSessions, Refused, SessionRequest
 from splitserve.protocol.worker.connection import Hello
 from splitserve.sessions.effects import CheckTags, LoadSession, LoadTags, SendToGateway
+from splitserve.sessions.table import DETACH_TIMEOUT_S
 from splitserve.ticker import Ticker
 from splitserve.tokenlog.election import Election
 from splitserve.tokenlog.log import TokenLog
@@ -253,12 +254,24 @@ class LeaderTerm:
             self._requested_session_ids = [item for item in requested_ids if item not in sessions]
             self.dispatch_event(events.SessionsLoaded(list(sessions), sessions))
             await asyncio.sleep(0)
+        # The first sessions of the log's tail are those that their clients may have stopped.
+        session_ids = [session.request.session_id for session in reversed(interrupted)]
+        self._context.tasks.create_task(self._report_orphaned_sessions(session_ids))
         while True:
             await self._has_requested_sessions.wait()
             self._has_requested_sessions.clear()
             session_ids, self._requested_session_ids = self._requested_session_ids, []
             self._context.tasks.create_task(self._read_sessions(session_ids))
             await asyncio.sleep(MIN_LOAD_INTERVAL_S)
+
+    async def _report_orphaned_sessions(self, session_ids: list[str]) -> None:
+        """The loss of a machine takes a gateway too, whose clients need time to find another."""
+        start_time, silence_s = time.monotonic(), self._config.settings.timeouts.gateway_silence_s
+        while session_ids and (now := time.monotonic()) < start_time + DETACH_TIMEOUT_S:
+            if self._gateways.has_lost_gateway(start_time - DETACH_TIMEOUT_S, now - silence_s):
+                self.dispatch_event(events.SessionsOrphaned(session_ids))
+                return
+            await asyncio.sleep(TICK_INTERVAL_S)
 
     async def _read_sessions(self, session_ids: list[str]) -> None:
         for page in split_sequence(session_ids, LOAD_PAGE_SIZE):

@@ -2,6 +2,7 @@
 
 A gateway sees a session's committed state and nothing else. A new coordinator therefore starts
 with the sessions that it has followed in the log, and each resumes when its gateway subscribes.
+If a gateway has failed too, they all resume in advance.
 """
 
 import logging
@@ -133,6 +134,19 @@ class SessionTable:
             self._finish_session(session, reason)
         self._release_requests(session_id)
 
+    def resume_orphaned_sessions(self, session_ids: Iterable[str]) -> None:
+        """Generate until `DETACH_TIMEOUT_S`, as for a gateway that this coordinator has lost.
+
+        A client that resumes on another gateway then finds tokens, and waits for no step.
+        """
+        for session in filter(None, map(self._sessions_by_id.get, session_ids)):
+            is_resumable = False
+            if session.state is SessionState.STOPPED:
+                with self._refuse_on_error([], session.request.session_id):
+                    is_resumable = not find_request_error(session.request, self._limits)
+            if is_resumable:
+                self._submit_stopped_session(session, has_priority=session.position > 0)
+
     def handle_output(self, output: GroupOutput) -> None:
         assignments = self._admission.assignments_by_id
         for assignment_id, cached_count in output.cached_counts.items():
@@ -249,10 +263,13 @@ class SessionTable:
         if not (is_stream_open or has_priority) and self._admission.is_queue_full(session.tenant):
             self._channels.send_refusal(channel, "capacity_exceeded", QUEUE_FULL)
             return
+        self._submit_stopped_session(session, has_priority=has_priority)
+        self._queue_reply(channel, session, subscribe=True)
+
+    def _submit_stopped_session(self, session: Session, *, has_priority: bool) -> None:
         session.resume_generation()
         self._deliveries[session.tag].progressed_at = self._clock.now
         self._admission.submit_session(session, has_priority=has_priority)
-        self._queue_reply(channel, session, subscribe=True)
 
     def _delete_session(self, channel: Channel, session: Session, *, keeps_cache: bool) -> None:
         tag, session_id = session.tag, session.request.session_id
