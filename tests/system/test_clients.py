@@ -35,6 +35,23 @@ def test_client_continues_after_its_gateway_is_killed(cluster):
         assert_outputs(cluster, body, list(client.resume_stream(outputs[0].session_id)))
 
 
+@pytest.mark.parametrize("action", ["kill", "pause"])
+def test_client_continues_when_its_gateway_and_the_coordinator_fail_together(cluster, action):
+    body = create_body(seed=3, max_tokens=120)
+    coordinator = cluster.wait_for_state("healthy")["coordinator"]
+    with Client(cluster.gateways) as client:
+        stream = client.stream_completion(**body)
+        outputs = list(itertools.islice(stream, 10))
+        for node in ("gateway-0", coordinator):
+            cluster.inject_fault(action, node)
+        outputs += stream
+    for node in ("gateway-0", coordinator):
+        cluster.inject_fault("restart", node)
+    with Client(cluster.gateways[0]) as client:
+        assert client.get_session(outputs[0].session_id)["position"] == 120
+    assert_outputs(cluster, body, outputs)
+
+
 async def test_async_client_continues_while_its_gateway_is_paused(cluster):
     body = create_body(seed=2, max_tokens=120)
     async with AsyncClient(cluster.gateways) as client:
