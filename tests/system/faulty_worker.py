@@ -6,7 +6,6 @@ import os
 import resource
 import signal
 import sys
-import time
 from pathlib import Path
 
 import msgspec
@@ -23,6 +22,8 @@ from splitserve.protocol.worker.steps import Step, StepResult
 from splitserve.rpc.connection import RemoteError
 from splitserve.rpc.frame import FrameKind, encode_frame
 from splitserve.tensor.cpu import CpuDevice
+from splitserve.tensor.executor import CpuRun
+from splitserve.tensor.run_queue import CpuRunQueue
 from splitserve.worker.fencing import FencingState
 from splitserve.worker.peers import PeerLinks
 from splitserve.worker.server import WorkerServer
@@ -40,19 +41,26 @@ def flip_signs(data):
 
 def hang_device(trigger_file):
     """Block the device while `trigger_file` exists. The worker still answers polls."""
-    run_graphs = CpuDevice.run_graphs
+    start_run, held_runs = CpuRunQueue.start_run, []
 
-    def run_graphs_after_hang(*arguments):
-        while trigger_file.exists():
-            time.sleep(0.05)
-        return run_graphs(*arguments)
+    def release_runs(queue):
+        if trigger_file.exists():
+            asyncio.get_running_loop().call_later(0.05, release_runs, queue)
+            return
+        while held_runs:
+            start_run(queue, held_runs.pop(0))
 
-    CpuDevice.run_graphs = run_graphs_after_hang
+    def start_run_after_hang(queue, run):
+        held_runs.append(run)
+        if len(held_runs) == 1:
+            release_runs(queue)
+
+    CpuRunQueue.start_run = start_run_after_hang
 
 
 def alter_arithmetic(trigger_file):
-    run_graphs = CpuDevice.run_graphs
-    CpuDevice.run_graphs = lambda *arguments: flip_lowest_bits(run_graphs(*arguments))
+    read_outputs = CpuRun.read_outputs
+    CpuRun.read_outputs = lambda *arguments: flip_lowest_bits(read_outputs(*arguments))
 
 
 def fail_disk_writes(trigger_file):

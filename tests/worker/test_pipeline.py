@@ -1,6 +1,7 @@
 """Two shards with two copies each, on real sockets and kernels."""
 
 import asyncio
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -14,6 +15,7 @@ from splitserve.protocol.worker.blocks import FetchBlocks
 from splitserve.protocol.worker.device import Done
 from splitserve.protocol.worker.steps import SEGMENT
 from splitserve.rpc.connection import RemoteError
+from splitserve.tensor.executor import CpuRun
 from tests.helpers import flip_bit
 from tests.worker.core_harness import create_chain, create_step, list_keys
 from tests.worker.socket_harness import MODEL_LAYOUT, WorkerClient
@@ -111,6 +113,13 @@ async def test_traces_of_two_routes_differ_from_the_hop_that_miscomputes(clients
     assert await get_trace((0, 1), trace=None) is None
     expected = await get_trace((0, 1))
     assert (await get_trace((2, 3)) == expected).all()
-    run_graphs = clients[2].device.run_graphs
-    clients[2].device.run_graphs = lambda *arguments: flip_bit(run_graphs(*arguments), -32)
+    prepare_run = clients[2].device.prepare_run
+
+    def prepare_faulty_run(*arguments):
+        run = prepare_run(*arguments)
+        faulty_run = Mock(CpuRun, address=run.address)
+        faulty_run.read_outputs = lambda status: flip_bit(run.read_outputs(status), -32)
+        return faulty_run
+
+    clients[2].device.prepare_run = prepare_faulty_run
     assert (await get_trace((2, 3)) == expected)[0].tolist() == [True, False]

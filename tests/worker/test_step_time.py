@@ -1,10 +1,12 @@
 import asyncio
+import os
+import threading
 import time
 
 import numpy as np
 import pytest
 
-from splitserve.tensor.device import Batch, DeviceError
+from splitserve.tensor.device import Batch, DeviceError, FinishedRun
 from splitserve.worker.execution.step_time import StepTime, StepTimeEmulator
 
 GRAPHS = ("first", "second")
@@ -12,12 +14,33 @@ STEP_S = 0.002
 
 
 class SleepingDevice:
-    def run_graphs(self, graphs, batch):
+    """Also its own run queue. A run returns its inputs."""
+
+    def __init__(self):
+        self.descriptor = os.eventfd(0)
+        self._finished = []
+
+    def prepare_run(self, graphs, batch):
         if batch.inputs == b"invalid":
             raise DeviceError("invalid inputs")
-        if batch.inputs == b"slow":
-            time.sleep(5 * STEP_S)
         return batch.inputs
+
+    def create_run_queue(self):
+        return self
+
+    def start_run(self, run):
+        def finish_run():
+            time.sleep(5 * STEP_S if run == b"slow" else 0)
+            self._finished.append(FinishedRun(run, time.monotonic()))
+            os.eventfd_write(self.descriptor, 1)
+
+        threading.Thread(target=finish_run).start()
+
+    def take_finished_runs(self):
+        return [self._finished.pop(0) for _ in range(os.eventfd_read(self.descriptor))]
+
+    def close(self):
+        os.close(self.descriptor)
 
 
 async def run_steps(inputs):

@@ -7,12 +7,13 @@ from numpy.typing import NDArray
 
 from splitserve.tensor import self_test, validation
 from splitserve.tensor.device import Batch, Blocks, DeviceError, KvLayout, KvRegion
-from splitserve.tensor.executor import Executor
+from splitserve.tensor.executor import CpuRun, Executor
 from splitserve.tensor.grammar import Matcher
 from splitserve.tensor.graph import Graph, Input, hash_graph, link_graphs
 from splitserve.tensor.kv_pool import KvPool
 from splitserve.tensor.lowering import Program, load_grammar_vocabulary, lower_graph
 from splitserve.tensor.memory import Region, RegionRecycler
+from splitserve.tensor.run_queue import CpuRunQueue
 from splitserve.tensor.validation import check_range
 
 MAX_LINKED_PROGRAMS = 64
@@ -155,8 +156,17 @@ class CpuDevice:
         return self.run_graphs((digest,), batch)
 
     def run_graphs(self, digests: tuple[str, ...], batch: Batch) -> bytes:
+        outputs = self._executor.execute_run(self.prepare_run(digests, batch))
+        if isinstance(outputs, DeviceError):
+            raise outputs
+        return outputs
+
+    def prepare_run(self, digests: tuple[str, ...], batch: Batch) -> CpuRun:
         program = self._programs.get(digests) or self._link_program(digests)
-        return self._executor.run_program(program, batch)
+        return self._executor.prepare_run(program, batch)
+
+    def create_run_queue(self) -> CpuRunQueue:
+        return CpuRunQueue(self._executor.threads)
 
     def create_matcher(self, digest: str, grammar: str) -> Matcher:
         program = self._programs.get((digest,))

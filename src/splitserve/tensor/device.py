@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
-from typing import Protocol, TypeAlias
+from typing import NamedTuple, Protocol, TypeAlias
 
 import msgspec
 import numpy as np
@@ -95,10 +95,32 @@ class KvRegion(Protocol):
     view: memoryview  # The pages of all blocks, in order.
 
 
+class PreparedRun(Protocol):
+    """A validated batch, bound to its graphs. Only its device can read it."""
+
+
+class FinishedRun(NamedTuple):
+    outputs: bytes | DeviceError  # As from `Device.run_graphs`.
+    ended_at: float  # As from `time.monotonic`.
+
+
+class RunQueue(Protocol):
+    """Executes runs in order, in the background. Call its methods from one thread."""
+
+    descriptor: int  # It becomes readable when a run finishes.
+
+    def start_run(self, run: PreparedRun | DeviceError) -> None:
+        """Queue one of at most four runs. An error keeps its order, and becomes the outputs."""
+
+    def take_finished_runs(self) -> list[FinishedRun]: ...
+
+    def close(self) -> None: ...
+
+
 class Device(Protocol):
     """Buffers, one KV pool and graphs, within a memory limit. Refusals raise `DeviceError`.
 
-    One `run_graphs` call at a time may run on another thread, concurrently with any other call.
+    Runs come either from `run_graphs` or from one `RunQueue`, concurrently with any other call.
     """
 
     @property
@@ -177,6 +199,11 @@ class Device(Protocol):
         Return the float32 hidden state per row, or the int32 token id per output row followed by
         the log probabilities of the rows that request them.
         """
+
+    def prepare_run(self, digests: tuple[str, ...], batch: Batch) -> PreparedRun:
+        """Do all of `run_graphs` that needs the GIL before the kernels."""
+
+    def create_run_queue(self) -> RunQueue: ...
 
     def create_matcher(self, digest: str, grammar: str) -> Matcher:
         """Compile `grammar` for a graph's vocabulary, on any thread, or raise `GrammarError`."""

@@ -1,8 +1,8 @@
 """Validation of a batch, and its run as one native call."""
 
-import struct
 import threading
 from array import array
+from dataclasses import dataclass
 from itertools import accumulate, chain
 
 import numpy as np
@@ -26,18 +26,41 @@ from splitserve.tensor.validation import (
 )
 
 _SCRATCH_INCREMENT = 2 * 2**20  # One huge page.
-_RUN_RECORD = struct.Struct(f"{len(Run._fields)}q")
+
+
+@dataclass(frozen=True, slots=True)
+class CpuRun:
+    """A `Run` record, and all memory that it refers to."""
+
+    record: "array[int]"
+    data: "array[int]"  # The batch.
+    outputs: "array[int]"
+    checks: dict[str, tuple[int, int, int]]  # `IndexArray` records, by the name of their array.
+    allocations: tuple[object, ...]
+
+    @property
+    def address(self) -> int:
+        return get_address(self.record)
+
+    def read_outputs(self, status: int) -> bytes | DeviceError:
+        """`status` is the result of `run_program`."""
+        if status == SUCCESS:
+            return self.outputs.tobytes()
+        name, (address, length, limit) = list(self.checks.items())[status]
+        values = np.frombuffer(self.data, np.int32, length, address - get_address(self.data))
+        index = np.argmax((values < 0) | (values >= limit))
+        return DeviceError(f"{name}[{index}] is {values[index]}, expected 0 to {limit - 1}")
 
 
 class Executor:
-    """Runs one program at a time on its threads and scratch memory."""
+    """Prepares runs that share its threads and scratch memory, and so execute one at a time."""
 
     def __init__(self, thread_count: int) -> None:
-        self._threads = ThreadPool(thread_count)
+        self.threads = ThreadPool(thread_count)
         self._scratch = Region(_SCRATCH_INCREMENT)
         self._lock = threading.Lock()
 
-    def run_program(self, program: Program, batch: Batch) -> bytes:
+    def prepare_run(self, program: Program, batch: Batch) -> CpuRun:
         _check_shapes(program, batch)
         row_count, output_count = len(batch.positions), len(batch.output_rows)
         table_count, table_length = batch.block_tables.shape
@@ -79,50 +102,46 @@ class Executor:
         selected_frames = row_count * program.frame_bytes
         group_tables = selected_frames + output_count * program.selected_frame_bytes
         group_count = table_count * table_length * groups_per_block + PREFETCH_GROUPS
-        outputs = group_tables + 8 * group_count
-        end = outputs + result_count * program.output_row_bytes + records.logprob_bytes
+        scratch_size = group_tables + 8 * group_count
+        output_size = result_count * program.output_row_bytes + records.logprob_bytes
+        check_range("scratch size of the batch", scratch_size + output_size, 0, MAX_SCRATCH_BYTES)
+        if scratch_size > (region := self._scratch).size:
+            region = self._scratch = Region(round_up(scratch_size, _SCRATCH_INCREMENT))
+        # Not in the scratch memory, which the next run overwrites before these are read.
+        scratch, outputs = region.address, array("B", bytes(output_size))
+        run = Run(
+            task_function=RUN_TASK.address,
+            instructions=get_address(program.instructions),
+            stages=get_address(program.stages),
+            stage_count=program.stage_count,
+            index_arrays=get_address(index_arrays),
+            index_array_count=len(checks),
+            row_count=row_count,
+            output_count=output_count,
+            inputs=inputs,
+            positions=positions,
+            output_rows=output_rows,
+            table_indices=table_indices,
+            block_tables=block_tables,
+            table_count=table_count,
+            table_length=table_length,
+            write_mask=write_mask,
+            sampling=sampling,
+            groups_per_block=groups_per_block,
+            group_bytes=group_bytes,
+            block_bytes=block_bytes,
+            group_tables=scratch + group_tables,
+            frames=scratch,
+            frame_bytes=program.frame_bytes,
+            selected_frames=scratch + selected_frames,
+            selected_frame_bytes=program.selected_frame_bytes,
+            outputs=get_address(outputs),
+        )
+        return CpuRun(array("q", run), data, outputs, checks, (program, region, index_arrays))
 
+    def execute_run(self, run: CpuRun) -> bytes | DeviceError:
         with self._lock:
-            if end > self._scratch.size:
-                check_range("scratch size of the batch", end, 0, MAX_SCRATCH_BYTES)
-                self._scratch = Region(round_up(end, _SCRATCH_INCREMENT))
-            scratch, threads = self._scratch.address, self._threads
-            run = Run(
-                instructions=get_address(program.instructions),
-                stages=get_address(program.stages),
-                stage_count=program.stage_count,
-                index_arrays=get_address(index_arrays),
-                index_array_count=len(checks),
-                row_count=row_count,
-                output_count=output_count,
-                inputs=inputs,
-                positions=positions,
-                output_rows=output_rows,
-                table_indices=table_indices,
-                block_tables=block_tables,
-                table_count=table_count,
-                table_length=table_length,
-                write_mask=write_mask,
-                sampling=sampling,
-                groups_per_block=groups_per_block,
-                group_bytes=group_bytes,
-                block_bytes=block_bytes,
-                group_tables=scratch + group_tables,
-                frames=scratch,
-                frame_bytes=program.frame_bytes,
-                selected_frames=scratch + selected_frames,
-                selected_frame_bytes=program.selected_frame_bytes,
-                outputs=scratch + outputs,
-            )
-            record = _RUN_RECORD.pack(*run)
-            status = run_program(record, RUN_TASK.address, threads.address, threads.thread_count)
-            if status == SUCCESS:
-                return bytes(self._scratch.view[outputs:end])
-
-        name, (address, length, limit) = list(checks.items())[status]
-        values = np.frombuffer(data, np.int32, length, address - inputs)
-        index = np.argmax((values < 0) | (values >= limit))
-        raise DeviceError(f"{name}[{index}] is {values[index]}, expected 0 to {limit - 1}")
+            return run.read_outputs(run_program(run.address, self.threads.address))
 
 
 def _check_shapes(program: Program, batch: Batch) -> None:

@@ -80,6 +80,7 @@ class IndexArray(NamedTuple):
 class Run(NamedTuple):
     """One run of a program. Fields that are not counts or sizes are addresses."""
 
+    task_function: int  # The compiled `run_task`.
     instructions: int
     stages: int
     stage_count: int

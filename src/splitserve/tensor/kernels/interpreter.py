@@ -5,7 +5,7 @@ from splitserve.tensor.kernels.attention import attend_rows
 from splitserve.tensor.kernels.compiler import kernel
 from splitserve.tensor.kernels.kv import build_group_tables, get_group_table, store_kv
 from splitserve.tensor.kernels.matmul import TILE_ROWS, multiply_matrix
-from splitserve.tensor.kernels.parallel import park_threads, run_parallel
+from splitserve.tensor.kernels.parallel import THREAD_COUNT, park_threads, run_parallel
 from splitserve.tensor.kernels.pointers import (
     allocate_stack,
     load_record,
@@ -48,17 +48,15 @@ def _choose_task_rows(row_count: int, part_count: int, thread_count: int) -> int
     return min(task_rows, MAX_TASK_ROWS)
 
 
-def run_program(run_address: int, task_function: int, pool: int, thread_count: int) -> int:
-    """Entry point: return `SUCCESS`, or, with nothing run, the index of an invalid `IndexArray`.
-
-    `task_function` is the address of the compiled `run_task`.
-    """
+def run_program(run_address: int, pool: int) -> int:
+    """Entry point: return `SUCCESS`, or, with nothing run, the index of an invalid `IndexArray`."""
     run = load_record(Run, run_address, 0)
     for index in range(run.index_array_count):
         if not _is_in_range(load_record(IndexArray, run.index_arrays, index)):
             return index
     build_group_tables(run)
 
+    thread_count = view_int64(pool + THREAD_COUNT)[0]
     argument = allocate_stack(24)
     for index in range(run.stage_count):
         stage = load_record(Stage, run.stages, index)
@@ -67,7 +65,7 @@ def run_program(run_address: int, task_function: int, pool: int, thread_count: i
         task_count = (row_count + task_rows - 1) // task_rows * stage.part_count
         fields = view_int64(argument)
         fields[0], fields[1], fields[2] = run_address, index, task_rows
-        run_parallel(pool, task_function, argument, task_count)
+        run_parallel(pool, run.task_function, argument, task_count)
     park_threads(pool)
     return SUCCESS
 

@@ -5,11 +5,19 @@ that have started, never for a thread that is asleep or that has no CPU. The cou
 a thread that was suspended for many loops cannot claim a task of a finished loop.
 """
 
-from llvmlite import ir
-from numba.core.types import boolean, int64, void
-
-from splitserve.tensor.kernels.compiler import IS_X86, Builder, Value, emit_call, intrinsic, kernel
-from splitserve.tensor.kernels.pointers import I32, I64, view_int64
+from splitserve.tensor.kernels.compiler import kernel
+from splitserve.tensor.kernels.pointers import view_int64
+from splitserve.tensor.kernels.threads import (
+    add_atomic,
+    call_function,
+    compare_and_swap,
+    load_atomic,
+    pause_cpu,
+    post_semaphore,
+    sleep_briefly,
+    wait_semaphore,
+    yield_cpu,
+)
 
 # Byte offsets in a pool's state. Fields with different writers are in different cache lines.
 THREAD_COUNT = 0
@@ -28,65 +36,16 @@ STATE_BYTES = 512
 # A waiting thread first spins, then yields its CPU, then sleeps.
 _SPIN_ATTEMPTS = 500
 _YIELD_ATTEMPTS = _SPIN_ATTEMPTS + 1000
-_SLEEP_US = 20
-
-
-@intrinsic(int64, int64)
-def _load_atomic(builder: Builder, address: Value) -> Value:
-    return builder.load_atomic(builder.inttoptr(address, I64.as_pointer()), "acquire", 8)
-
-
-@intrinsic(void, int64, int64)
-def _add_atomic(builder: Builder, address: Value, amount: Value) -> None:
-    builder.atomic_rmw("add", builder.inttoptr(address, I64.as_pointer()), amount, "seq_cst")
-
-
-@intrinsic(boolean, int64, int64, int64)
-def _compare_and_swap(builder: Builder, address: Value, expected: Value, value: Value) -> Value:
-    pointer = builder.inttoptr(address, I64.as_pointer())
-    return builder.extract_value(builder.cmpxchg(pointer, expected, value, "seq_cst"), 1)
-
-
-@intrinsic(void, int64, int64, int64)
-def _call_function(builder: Builder, function: Value, argument: Value, index: Value) -> None:
-    pointer = builder.inttoptr(function, ir.FunctionType(I64, [I64, I64]).as_pointer())
-    builder.call(pointer, [argument, index])
-
-
-@intrinsic(void)
-def _pause_cpu(builder: Builder) -> None:
-    if IS_X86:
-        emit_call(builder, "llvm.x86.sse2.pause", ir.VoidType())
-
-
-@intrinsic(void)
-def _yield_cpu(builder: Builder) -> None:
-    emit_call(builder, "sched_yield", I32)
-
-
-@intrinsic(void)
-def _sleep_briefly(builder: Builder) -> None:
-    emit_call(builder, "usleep", I32, I32(_SLEEP_US))
-
-
-@intrinsic(void, int64)
-def _wait_semaphore(builder: Builder, address: Value) -> None:
-    emit_call(builder, "sem_wait", I32, address)
-
-
-@intrinsic(void, int64)
-def _post_semaphore(builder: Builder, address: Value) -> None:
-    emit_call(builder, "sem_post", I32, address)
 
 
 @kernel
 def _back_off(attempt: int) -> None:
     if attempt < _SPIN_ATTEMPTS:
-        _pause_cpu()
+        pause_cpu()
     elif attempt < _YIELD_ATTEMPTS:
-        _yield_cpu()
+        yield_cpu()
     else:
-        _sleep_briefly()
+        sleep_briefly()
 
 
 @kernel
@@ -94,49 +53,49 @@ def _run_unclaimed_tasks(pool: int) -> int:
     """Run tasks until all are claimed, and return how many this thread ran."""
     finished_count = 0
     while True:
-        task = _load_atomic(pool + _CLAIMED_COUNT)
-        unclaimed_count = _load_atomic(pool + _SUBMITTED_COUNT) - task
+        task = load_atomic(pool + _CLAIMED_COUNT)
+        unclaimed_count = load_atomic(pool + _SUBMITTED_COUNT) - task
         if unclaimed_count == 0:
             break
         # A task prefetches the next one's weights. Ranges shrink, so that threads finish together.
-        count = max(1, unclaimed_count // (2 * _load_atomic(pool + THREAD_COUNT)))
-        if _compare_and_swap(pool + _CLAIMED_COUNT, task, task + count):
+        count = max(1, unclaimed_count // (2 * load_atomic(pool + THREAD_COUNT)))
+        if compare_and_swap(pool + _CLAIMED_COUNT, task, task + count):
             # The loop cannot end before these tasks are reported, so its fields are stable.
-            function, argument = _load_atomic(pool + _FUNCTION), _load_atomic(pool + _ARGUMENT)
-            first_index = task - _load_atomic(pool + _FIRST_TASK)
+            function, argument = load_atomic(pool + _FUNCTION), load_atomic(pool + _ARGUMENT)
+            first_index = task - load_atomic(pool + _FIRST_TASK)
             for index in range(first_index, first_index + count):
-                _call_function(function, argument, index)
+                call_function(function, argument, index)
             finished_count += count
     if finished_count:
-        _add_atomic(pool + _FINISHED_COUNT, finished_count)
+        add_atomic(pool + _FINISHED_COUNT, finished_count)
     return finished_count
 
 
 @kernel
 def run_parallel(pool: int, function: int, argument: int, task_count: int) -> None:
     """Call the C function `function(argument, index)` for each index in `range(task_count)`."""
-    thread_count = _load_atomic(pool + THREAD_COUNT)
+    thread_count = load_atomic(pool + THREAD_COUNT)
     if min(thread_count, task_count) <= 1:
         for index in range(task_count):
-            _call_function(function, argument, index)
+            call_function(function, argument, index)
         return
 
-    first_task = _load_atomic(pool + _SUBMITTED_COUNT)
+    first_task = load_atomic(pool + _SUBMITTED_COUNT)
     view_int64(pool + _IS_ACTIVE)[0] = 1
     view_int64(pool + _FIRST_TASK)[0] = first_task
     view_int64(pool + _FUNCTION)[0] = function
     view_int64(pool + _ARGUMENT)[0] = argument
-    _add_atomic(pool + _SUBMITTED_COUNT, task_count)
+    add_atomic(pool + _SUBMITTED_COUNT, task_count)
 
     # A thread that falls asleep just now misses this loop, which costs only its share of the work.
     surplus_count = max(0, thread_count - task_count)
-    for _ in range(_load_atomic(pool + _SLEEPER_COUNT) - surplus_count):
-        _add_atomic(pool + _SLEEPER_COUNT, -1)
-        _post_semaphore(pool + SEMAPHORE)
+    for _ in range(load_atomic(pool + _SLEEPER_COUNT) - surplus_count):
+        add_atomic(pool + _SLEEPER_COUNT, -1)
+        post_semaphore(pool + SEMAPHORE)
 
     _run_unclaimed_tasks(pool)
     attempt = 0
-    while _load_atomic(pool + _FINISHED_COUNT) < first_task + task_count:
+    while load_atomic(pool + _FINISHED_COUNT) < first_task + task_count:
         attempt += 1
         _back_off(attempt)
 
@@ -150,12 +109,12 @@ def park_threads(pool: int) -> None:
 def run_thread(pool: int) -> int:
     """Entry point: the start routine of a pool thread."""
     attempt = 0
-    while not _load_atomic(pool + IS_STOPPED):
+    while not load_atomic(pool + IS_STOPPED):
         attempt = 0 if _run_unclaimed_tasks(pool) else attempt + 1
-        if attempt < _YIELD_ATTEMPTS and _load_atomic(pool + _IS_ACTIVE):
+        if attempt < _YIELD_ATTEMPTS and load_atomic(pool + _IS_ACTIVE):
             _back_off(attempt)
         else:
-            _add_atomic(pool + _SLEEPER_COUNT, 1)
-            _wait_semaphore(pool + SEMAPHORE)
+            add_atomic(pool + _SLEEPER_COUNT, 1)
+            wait_semaphore(pool + SEMAPHORE)
             attempt = 0
     return 0

@@ -1,25 +1,24 @@
-"""The thread that runs graphs, one at a time."""
+"""Connects the device's run queue to the event loop."""
 
 import asyncio
-import contextlib
-import threading
 import time
+from collections import deque
 from collections.abc import Callable
-from functools import partial
-from queue import SimpleQueue
+from dataclasses import dataclass
 from typing import Protocol
 
-from splitserve.tensor.device import Batch, DeviceError
+from splitserve.tensor.device import Batch, DeviceError, FinishedRun, PreparedRun, RunQueue
 from splitserve.worker.interface import RunResult
 
 ResultHandler = Callable[[RunResult], None]
-_Callback = Callable[[], None]  # A job on the thread may return one, for the event loop to run.
 
 
 class GraphDevice(Protocol):
-    """The part of `Device` that the thread calls."""
+    """The part of `Device` that a runner calls."""
 
-    def run_graphs(self, graphs: tuple[str, ...], batch: Batch, /) -> bytes: ...
+    def prepare_run(self, graphs: tuple[str, ...], batch: Batch, /) -> PreparedRun: ...
+
+    def create_run_queue(self) -> RunQueue: ...
 
 
 class GraphRunner(Protocol):
@@ -37,51 +36,69 @@ class GraphRunner(Protocol):
 RunnerFactory = Callable[[GraphDevice, ResultHandler], GraphRunner]
 
 
+@dataclass(slots=True)
+class SubmittedRun:
+    prepared: PreparedRun | DeviceError
+    submitted_at: float
+    min_duration_s: float | None = None  # Set by an emulator.
+    waiters: tuple[asyncio.Event, ...] = ()
+
+
 class DeviceThread(GraphRunner):
     def __init__(self, device: GraphDevice, handle_result: ResultHandler) -> None:
         self._device = device
         self._handle_result = handle_result
         self._loop = asyncio.get_running_loop()
-        self._jobs: SimpleQueue[Callable[[], _Callback | None] | None] = SimpleQueue()
+        self._queue = device.create_run_queue()
+        self._failure: asyncio.Future[None] = self._loop.create_future()
+        self._runs: deque[SubmittedRun] = deque()
         self._idle_at = 0.0
 
     async def run_jobs(self) -> None:
-        failure: asyncio.Future[None] = self._loop.create_future()
-        # A daemon, so that a hung device cannot block the exit.
-        threading.Thread(
-            target=self._run_thread, args=[failure], name="device", daemon=True
-        ).start()
+        self._loop.add_reader(self._queue.descriptor, self._handle_finished_runs)
         try:
-            await failure
+            await self._failure
         finally:
-            self._jobs.put(None)
+            self._loop.remove_reader(self._queue.descriptor)
+            self._queue.close()
 
     def submit_run(self, graphs: tuple[str, ...], batch: Batch) -> None:
-        self._jobs.put(partial(self._run_graphs, graphs, batch, time.monotonic()))
+        self._queue.start_run(self._add_run(graphs, batch).prepared)
 
     async def wait_until_idle(self) -> None:
-        idle = asyncio.Event()
-        self._jobs.put(lambda: idle.set)
-        await idle.wait()
+        if self._runs:
+            idle = asyncio.Event()
+            self._runs[-1].waiters += (idle,)
+            await idle.wait()
 
-    def _run_thread(self, failure: asyncio.Future[None]) -> None:
-        while job := self._jobs.get():
-            try:
-                callback = job()
-            except Exception as error:
-                callback = partial(failure.set_exception, error)
-            if callback:
-                with contextlib.suppress(RuntimeError):  # The event loop closes first at shutdown.
-                    self._loop.call_soon_threadsafe(callback)
-
-    def _run_graphs(self, graphs: tuple[str, ...], batch: Batch, submitted_at: float) -> _Callback:
-        started_at = max(submitted_at, self._idle_at)
-        outputs = self._compute_outputs(graphs, batch)
-        self._idle_at = time.monotonic()
-        return partial(self._handle_result, RunResult(outputs, self._idle_at - started_at))
-
-    def _compute_outputs(self, graphs: tuple[str, ...], batch: Batch) -> bytes | DeviceError:
+    def _add_run(self, graphs: tuple[str, ...], batch: Batch) -> SubmittedRun:
+        submitted_at = time.monotonic()
         try:
-            return self._device.run_graphs(graphs, batch)
+            run = SubmittedRun(self._device.prepare_run(graphs, batch), submitted_at)
         except DeviceError as error:
-            return error
+            run = SubmittedRun(error, submitted_at)
+        except Exception as error:
+            self._failure.set_exception(error)
+            raise
+        self._runs.append(run)
+        return run
+
+    def _handle_finished_runs(self) -> None:
+        for finished in self._queue.take_finished_runs():
+            self._deliver_result(*self._pop_run(finished))
+
+    def _get_interval(self) -> tuple[float, float]:
+        """Return when the first of `_runs` started, and the earliest time at which it may end."""
+        started_at = max(self._runs[0].submitted_at, self._idle_at)
+        return started_at, started_at + (self._runs[0].min_duration_s or 0)
+
+    def _pop_run(self, finished: FinishedRun) -> tuple[SubmittedRun, RunResult]:
+        (started_at, deadline), run = self._get_interval(), self._runs.popleft()
+        self._idle_at = max(finished.ended_at, deadline)
+        is_overrun = run.min_duration_s is not None and finished.ended_at > deadline
+        return run, RunResult(finished.outputs, self._idle_at - started_at, is_overrun)
+
+    def _deliver_result(self, run: SubmittedRun, result: RunResult) -> None:
+        for waiter in run.waiters:  # They resume only after this callback.
+            waiter.set()
+        self._handle_result(result)

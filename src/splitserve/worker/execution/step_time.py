@@ -7,19 +7,14 @@ import math
 import os
 import struct
 import sys
-import threading
 import time
 import weakref
-from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass, field
-from functools import partial
 from typing import NamedTuple
 
 from splitserve.errors import UserError
-from splitserve.tensor.device import Batch, DeviceError
+from splitserve.tensor.device import Batch, FinishedRun
 from splitserve.worker.execution.device_thread import DeviceThread, GraphDevice, ResultHandler
-from splitserve.worker.interface import RunResult
 
 _REFERENCE_POSITION = 8000
 # The event loop wakes before an emulated step ends, by a quantile of the time that waking takes on
@@ -63,21 +58,8 @@ def parse_step_time(text: str) -> StepTime:
     )
 
 
-@dataclass(slots=True)
-class _Run:
-    graphs: tuple[str, ...]
-    batch: Batch
-    started_at: float  # When it was submitted, or when the previous run ended if that is later.
-    deadline: float = 0.0
-    computed_at: float = 0.0
-    outputs: bytes | DeviceError = b""
-    # The end of the kernels and the deadline both try to acquire it. The later one ends the run.
-    latch: threading.Lock = field(default_factory=threading.Lock)
-    waiters: tuple[asyncio.Event, ...] = ()
-
-
 class StepTimeEmulator(DeviceThread):
-    """Makes each run take at least `step_time`. Unless it overruns, the event loop wakes once."""
+    """Makes each run take at least `step_time`. Only the first of `_runs` has started."""
 
     def __init__(
         self, step_time: StepTime, device: GraphDevice, handle_result: ResultHandler
@@ -85,48 +67,35 @@ class StepTimeEmulator(DeviceThread):
         super().__init__(device, handle_result)
         self._step_time = step_time
         self._timer = PreciseTimer(self._handle_deadline)
-        self._runs: deque[_Run] = deque()  # Only the first has started.
+        # The first run ends once it has both of these.
+        self._finished: list[FinishedRun] = []
+        self._is_due = False
 
     def submit_run(self, graphs: tuple[str, ...], batch: Batch) -> None:
-        self._runs.append(_Run(graphs, batch, time.monotonic()))
+        run = self._add_run(graphs, batch)
+        run.min_duration_s = self._step_time.compute_duration(len(graphs), batch.positions.tolist())
         if len(self._runs) == 1:
-            self._start_run(self._runs[0])
+            self._start_first_run()
 
-    async def wait_until_idle(self) -> None:
-        if self._runs:
-            idle = asyncio.Event()
-            self._runs[-1].waiters += (idle,)
-            await idle.wait()
-
-    def _start_run(self, run: _Run) -> None:
-        run.started_at = max(run.started_at, self._idle_at)
-        duration_s = self._step_time.compute_duration(len(run.graphs), run.batch.positions.tolist())
-        run.deadline = run.started_at + duration_s
-        self._timer.set_deadline(run.deadline)
-        self._jobs.put(partial(self._run_kernels, run))
-
-    def _run_kernels(self, run: _Run) -> Callable[[], None] | None:
-        """Run on the device thread."""
-        run.outputs = self._compute_outputs(run.graphs, run.batch)
-        run.computed_at = time.monotonic()
-        return None if run.latch.acquire(blocking=False) else self._finish_run
+    def _start_first_run(self) -> None:
+        self._is_due = False
+        self._queue.start_run(self._runs[0].prepared)
+        self._timer.set_deadline(self._get_interval()[1])
 
     def _handle_deadline(self) -> None:
-        if not self._runs[0].latch.acquire(blocking=False):
-            self._finish_run()
+        self._is_due = True
+        self._end_run_if_due()
 
-    def _finish_run(self) -> None:
-        run = self._runs[0]
-        self._idle_at = max(run.deadline, run.computed_at)
-        is_overrun = run.computed_at > run.deadline
-        try:
-            self._handle_result(RunResult(run.outputs, self._idle_at - run.started_at, is_overrun))
-        finally:
-            for waiter in self._runs.popleft().waiters:
-                waiter.set()
-            # Started any earlier, the thread would hold the GIL while the result is being sent.
+    def _handle_finished_runs(self) -> None:
+        self._finished += self._queue.take_finished_runs()
+        self._end_run_if_due()
+
+    def _end_run_if_due(self) -> None:
+        if self._is_due and self._finished:
+            run, result = self._pop_run(self._finished.pop())
             if self._runs:
-                self._start_run(self._runs[0])
+                self._start_first_run()
+            self._deliver_result(run, result)
 
 
 class PreciseTimer:
