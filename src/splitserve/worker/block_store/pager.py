@@ -22,6 +22,7 @@ from splitserve.worker.kv.cache import KvCache
 
 # Shares of `tail_block_count`.
 TAIL_WATERMARK = 7 / 8  # Above it, the oldest partial pages go to disk.
+URGENT_WATERMARK = 29 / 32  # Below it, the layers take turns to be trimmed.
 CONGESTION_WATERMARK = 15 / 16  # Above it, fetches pause.
 CONGESTION_TIMEOUT_S = 3.0  # A shorter congestion is a burst, and no fault of the disk.
 MAX_JOINED_PAGES = 32  # Per iteration of the event loop.
@@ -43,6 +44,7 @@ class Pager:
         self._device = device
         self._disk = disk
         self._pages = cache.table.pages
+        self._trim_count = 0
         self._uncongested_at = time.monotonic()
         self._watermark = int(TAIL_WATERMARK * cache.layout.tail_block_count)
 
@@ -139,10 +141,14 @@ class Pager:
         """Release the pages that `layers`, which are sparse, must not or need not keep."""
         congested_layers = set() if self._file else set(layers)
         tail_block_count = self.cache.layout.tail_block_count
-        for layer in layers:
-            blocks = self._pages.list_resident_blocks(layer)
-            if len(blocks) <= self._watermark:
+        # A busy tail is always near the watermark, and to trim all at once would delay a step.
+        self._trim_count += 1
+        for index, layer in enumerate(layers):
+            is_turn = index == self._trim_count % len(layers)
+            limit = self._watermark if is_turn else URGENT_WATERMARK * tail_block_count
+            if self._pages.count_resident_blocks(layer) <= limit:
                 continue
+            blocks = self._pages.list_resident_blocks(layer)
             released_blocks = self._select_released_blocks(layer, blocks)
             self._make_absent(layer, released_blocks)
             for block in released_blocks.tolist():

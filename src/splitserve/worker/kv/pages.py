@@ -54,6 +54,9 @@ class PageTable:
         """Return the blocks that have tokens of `layer` in memory."""
         return np.flatnonzero(self.valid_lengths[layer] > self.absent_lengths[layer])
 
+    def count_resident_blocks(self, layer: int) -> int:
+        return int(np.count_nonzero(self.valid_lengths[layer] > self.absent_lengths[layer]))
+
     def list_absent_blocks(self, layer: int) -> Blocks:
         return self.absent_lengths[layer, :].nonzero()[0]
 
