@@ -21,3 +21,19 @@ def test_estimate_is_corrected_only_in_the_window_after_detection(window_count, 
         monitor.update_degradations(0.02, 1, {0: [1], 1: [0]}, set())
         clock.now += window_count * MIN_WINDOW_S
     assert monitor.get_slowdown(0) == pytest.approx(expected_slowdown)
+
+
+@pytest.mark.parametrize(
+    ("loading_id", "window_count", "expected_slowdown"), [(0, 0.5, 1), (0, 1.5, 2), (1, 0.5, 2)]
+)
+def test_device_is_not_judged_by_steps_that_ran_during_its_layer_loads(
+    loading_id, window_count, expected_slowdown
+):
+    clock, latencies = Clock(0), Mock(LatencyTable)
+    monitor = DegradationMonitor(clock, latencies, can_avoid=True)
+    excess = Excess(REFERENCE_S, REFERENCE_S, REFERENCE_S)
+    latencies.measure_excesses.return_value = Measurements({0: excess}, {}, {})
+    monitor.record_layer_move([loading_id])
+    clock.now += window_count * MIN_WINDOW_S
+    monitor.update_degradations(0.02, 1, {0: [1], 1: [0]}, set())
+    assert monitor.get_slowdown(0) == expected_slowdown

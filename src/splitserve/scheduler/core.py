@@ -6,6 +6,7 @@ share no state with each other.
 
 import logging
 from collections import Counter
+from itertools import filterfalse
 
 from splitserve.clock import Clock, IntervalTimer
 from splitserve.protocol import scheduler as messages
@@ -259,7 +260,8 @@ class SchedulerCore:
 
     def _update_degradations(self) -> None:
         if self.routing.is_moving:
-            self.degradation.record_layer_move()
+            worker_ids = self.replicas.list_worker_ids()
+            self.degradation.record_layer_move(filterfalse(self.routing.is_prepared, worker_ids))
         if self.degradation.degradations and not self.routing.is_idle():
             self._depth.discard_reduction()  # A slow device's queue ends with the old route.
         latency_s, sequence_count = self.detector.step_latency_s, len(self.cursors.sequences)

@@ -5,7 +5,7 @@ finds what never makes a step late. See journal/gray-workers.md.
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from enum import Enum, auto
 
@@ -83,6 +83,7 @@ class DegradationMonitor:
         self._can_avoid = can_avoid
         self._policy = AvoidancePolicy(clock)
         self._ended: dict[Subject, Degradation] = {}
+        self._loaded_at: dict[int, float] = {}  # When each worker last loaded layers for a move.
         self._window_s = MIN_WINDOW_S
         self._probed_at = -math.inf
         self._comparison_started_at = -math.inf  # Of a busy route with an idle one.
@@ -125,12 +126,14 @@ class DegradationMonitor:
     def record_probe(self, step_id: int, route: WorkerRoute) -> None:
         self._latencies.record_result(step_id, route, position_sum=None)
 
-    def record_layer_move(self) -> None:
+    def record_layer_move(self, loading_ids: Iterable[int]) -> None:
         """Restart the trial that compares avoiding the slow components with using them.
 
-        A ring's latency during a move says nothing about either choice.
+        A ring's latency during a move says nothing about either choice. Nor do the step times of
+        `loading_ids`, whose cores verify layers: to relieve them would make their neighbours load.
         """
         self._policy.restart_trial()
+        self._loaded_at.update(dict.fromkeys(loading_ids, self._clock.now))
 
     def remove_worker(self, worker_id: int) -> None:
         for table in (self.degradations, self._ended):
@@ -153,7 +156,9 @@ class DegradationMonitor:
         latency_s = min(self._policy.route_latencies_s.values(), default=step_latency_s)
         devices, round_trips, links = self._latencies.measure_excesses(start, peers)
         for worker_id, excess in devices.items():
-            self._apply_excess((Component.DEVICE, (worker_id,)), excess, latency_s)
+            subject: Subject = Component.DEVICE, (worker_id,)
+            if subject in self.degradations or self._loaded_at.get(worker_id, -math.inf) < start:
+                self._apply_excess(subject, excess, latency_s)
         # A restoration delays its sources' traffic.
         for worker_id, excess in round_trips.items():
             if restoring_ids <= {worker_id}:
