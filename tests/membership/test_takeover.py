@@ -2,7 +2,7 @@
 
 import pytest
 
-from splitserve.membership import events
+from splitserve.membership import effects, events
 from splitserve.protocol.scheduler import UpdateMember, WorkerDefect
 from tests.membership.harness import EVICTION_TIMEOUT_S, Cluster, Process
 
@@ -115,4 +115,13 @@ def test_known_process_under_a_new_name_and_address_keeps_its_slot():
     cluster.run_for(EVICTION_TIMEOUT_S)
     record = cluster.get_stored_record()
     assert (record.workers[0].address, record.eviction_count) == (NEW_ADDRESS, 0)
+    assert list(cluster.membership.workers) == [0, 1, 2, 3]
+
+
+def test_member_repeats_its_hello_after_that_of_an_alias():
+    cluster = Cluster()
+    cluster.processes[NEW_ADDRESS] = cluster.processes[OLD_ADDRESS]
+    cluster.change_worker("add", "alias", NEW_ADDRESS)
+    cluster.run_for(1)
+    assert cluster.list_effects(effects.RepeatHello) == [effects.RepeatHello(0)]
     assert list(cluster.membership.workers) == [0, 1, 2, 3]

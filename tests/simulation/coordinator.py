@@ -213,7 +213,7 @@ class SimulatedCoordinator(Process):
                 self._loop.start_task(self._check_tags(tags))
             case LoadTags(tags):
                 self.load_tags(tags)
-            case effects.SetEpoch():
+            case effects.SetEpoch() | effects.RepeatHello():
                 pass  # Workers identify the coordinator by its connection.
             case effects.ConnectWorker(worker_id, address):
                 self.connect_worker(worker_id, address)

@@ -1,6 +1,8 @@
 """Spares, planned work on workers, and replica groups."""
 
 import math
+import os
+import signal
 
 from tests.system.harness import SMALL_CLUSTER, run_command, wait_until
 from tests.system.streams import create_body, run_load
@@ -115,6 +117,7 @@ def test_three_groups_survive_faults_and_the_loss_of_a_group(create_cluster):
 
 def test_member_added_again_under_another_address_keeps_its_weights(cluster):
     port = cluster.get_workers()["worker-0"]["address"].rpartition(":")[2]
+    stop_count = read_coordinator_logs(cluster).count("worker-0 is stopping")
     with run_load(cluster) as load:
         sent_bytes = cluster.get_counter("weight_bytes_sent")
         body = {"address": f"localhost:{port}"}
@@ -123,4 +126,10 @@ def test_member_added_again_under_another_address_keeps_its_weights(cluster):
         cluster.wait_for_state("healthy")
         load.fail_over_from("worker-2")
         assert "twin" not in cluster.get_workers()
+        # The worker announces its stop on the control connection, which the twin had superseded.
+        os.kill(cluster.list_nodes()["worker-0"]["pid"], signal.SIGTERM)
+        wait_until(lambda: "worker-0" in cluster.list_exited_nodes(), "worker-0 exits")
+        assert read_coordinator_logs(cluster).count("worker-0 is stopping") == stop_count + 1
+        cluster.inject_fault("restart", "worker-0")
+        cluster.wait_for_state("healthy")
         assert cluster.get_counter("weight_bytes_sent") == sent_bytes

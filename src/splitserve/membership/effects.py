@@ -25,6 +25,13 @@ class ConnectWorker:
 
 
 @dataclass(slots=True)
+class RepeatHello:
+    """Make the present connection, if there is one, the worker's control connection again."""
+
+    worker_id: int
+
+
+@dataclass(slots=True)
 class ReleaseWorker:
     """Stop connecting to the worker. With `erase`, first free its memory if it is reachable."""
 
@@ -87,5 +94,7 @@ class CommitEpoch:
     cluster_state: bytes
 
 
-WorkerEffect = SetEpoch | ConnectWorker | ReleaseWorker | ProvisionWorker | FreeWorkerMemory
+WorkerEffect = (
+    SetEpoch | ConnectWorker | RepeatHello | ReleaseWorker | ProvisionWorker | FreeWorkerMemory
+)
 Effect = WorkerEffect | AddGroup | RemoveGroup | SendToScheduler | CommitEpoch

@@ -201,6 +201,8 @@ class Membership:
                 if not known.is_connected:
                     known.set_fallback_address(worker.dialed_address)
                 self._remove_worker(worker, erase=False)
+                # The alias's `Hello` has superseded the connection under the known name.
+                self._effects.append(effects.RepeatHello(known.worker_id))
                 return True
         return False
 

@@ -1,6 +1,7 @@
 """Keeps the connections that provision workers, and turns what happens on them into events."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Coroutine, Iterable
 from dataclasses import dataclass
 from functools import cached_property
@@ -68,6 +69,8 @@ class WorkerClients:
                 if previous := self._clients.get(worker_id):
                     previous.close()
                 self._clients[worker_id] = WorkerClient(worker_id, address, self._context)
+            case effects.RepeatHello(worker_id):
+                self._clients[worker_id].repeat_hello()
             case effects.ReleaseWorker(worker_id, erase):
                 client = self._clients.pop(worker_id)
                 if erase:
@@ -150,6 +153,16 @@ class WorkerClient:
             await device.stage_shards(self._context.shards, sources)
 
         self._start_task(stage_shards)
+
+    def repeat_hello(self) -> None:
+        """Regain control of the worker, without cancelling the running task."""
+
+        async def send_hello(connection: Connection) -> None:
+            with contextlib.suppress(ConnectionError, RemoteError):  # A reconnection repeats it.
+                await connection.send_request(self._context.hello)
+
+        if self._connection and not self._is_closed:
+            self._context.tasks.create_task(send_hello(self._connection))
 
     def free_memory(self) -> None:
         self._start_task(RemoteDevice.free_memory)
