@@ -115,6 +115,29 @@ and a paused host were wrong. In a probe's 130 ms, the leader ran for about 15 m
 | The leader subtracts its wait, or counts it as busy | Not built: it would keep the lead on a starved host while the standby's host is idle |
 | The standby adds three times its own wait to its latency | Chosen. It adds nothing on an idle host. A standby on a contended host tolerates a slower leader |
 
+### That correction hid faulty links
+
+The test with 20% packet loss on the leader then timed out in a CI run beside other load. Every figure here is
+diagnostic: four cores, shared with other work. With two clusters and two busy loops, that test failed 2 runs of 2, and
+the one with a delay 1 of 1. The leader's mean latency was 34 to 41 ms and the standby's 8 or 9, but the standby added three
+times a wait of 17 to 21 ms. The guess that the leader counted as busy was wrong: none of its probes did.
+
+The options were replayed on recorded probes. A cell counts how often the condition lasted 2 s.
+
+| Option | Loss, 2 runs of 60 s | Delay, 60 s | No fault, 200 streams, 3 runs |
+|---|---|---|---|
+| No correction | 9, 10 | 29 | 32, 117, 44 |
+| The standby adds three times its wait | 0, 0 | 0 | 0, 0, 0 |
+| Both subtract their waits | 0, 0 | 22 | 0, 0, 0 |
+| Also, every timeout counts in full | 7, 8 | 22 | 0, 3, 0 |
+
+Subtraction alone misses loss, because the leader spends about half of a timeout in the run queue. The last option's false
+takeovers are from a leader that often waited for longer than the timeout. So a probe now times out only after the event
+loop has polled the socket once more. That comparison was chosen, in addition to the second, which still replaces a leader
+on a starved host. Under the same contention the tests with loss, delay and a slowed process passed 10 runs of 10. Three copies of the test
+with 200 streams had no takeover for latency in 150 to 180 s each, although they fail from overload, as they did before.
+A leader that uses over 60% of a core is still never judged slow.
+
 ## What was deleted, and what was not
 
 The heap reserve, the second way to load sessions, the chunk cache and its timer, and the per-term prefetch

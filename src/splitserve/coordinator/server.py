@@ -211,6 +211,7 @@ class CoordinatorServer:
             is_warming_up=not (self._term or (self._standby and self._standby.is_ready)),
             worker_latencies=self._probe.get_latencies(discounts_load=True),
             cache_types=self._cache_types,
+            uncontended_latencies=self._probe.get_uncontended_latencies(discounts_load=True),
         )
 
     def _describe_startup_problem(self) -> str | None:

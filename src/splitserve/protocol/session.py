@@ -156,6 +156,7 @@ class LeaderReport(Message):
     is_reachable: bool
     unreachable_workers: list[str] = []  # Addresses, if they make the service unavailable.
     worker_latencies: dict[str, float] = {}  # From its `Announcement`.
+    uncontended_latencies: dict[str, float] = {}  # Also from its `Announcement`.
 
 
 class StaleTermReport(Message):
@@ -288,6 +289,7 @@ class Announcement(Message):
     worker_latencies: dict[str, float] = {}  # By address: the mean seconds of the recent probes.
     unix_time: float = msgspec.field(default_factory=time.time)  # Only to report clock skew.
     cache_types: CacheTypes = FLOAT16_CACHE
+    uncontended_latencies: dict[str, float] = {}  # `worker_latencies` without the wait for a core.
 
 
 SessionCommand = OpenSession | GetSession | FinishSession | DeleteSession

@@ -5,7 +5,7 @@ See journal/hot-standby.md for the thresholds.
 
 import math
 import statistics
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from splitserve.coordinator.election.worker_probe import PROBE_INTERVAL_S, SAMPLE_COUNT
 from splitserve.protocol.session import LeaderReport
@@ -19,6 +19,9 @@ DEGRADATION_DURATION_S = (SAMPLE_COUNT + 2) * PROBE_INTERVAL_S
 MIN_EXCESS_LATENCY_S = 0.012
 MIN_LATENCY_RATIO = 2.0
 TERM_LATENCY_RETENTION_S = 300.0
+
+Latencies = Mapping[str, float]  # Seconds, by the worker's address.
+NO_LATENCIES: Latencies = {}
 
 
 class _Condition:
@@ -34,27 +37,72 @@ class _Condition:
         return now - self._since >= duration_s
 
 
+class _LatencyComparison:
+    """Compares one measure of the latency to the workers between the leader and this standby.
+
+    If the load of a term causes the latency, the leader's successor has it too. The lowest
+    latency of a recent leader is therefore a lower bound, which prevents flapping.
+    """
+
+    def __init__(self) -> None:
+        self.is_leader_slower = _Condition()
+        self._term_latency_s = math.inf  # Any leader's lowest, since this one's last election.
+
+    def record_term_start(self) -> None:
+        self._term_latency_s = math.inf
+
+    def record_term_latencies(self, latencies: Latencies) -> None:
+        if latencies:
+            latency_s = statistics.median(latencies.values())
+            self._term_latency_s = min(self._term_latency_s, latency_s)
+
+    def update_condition(
+        self, now: float, term_ended_at: float, own: Latencies, reported: Sequence[Latencies]
+    ) -> None:
+        # By then, the successor's means no longer include its probes as a standby.
+        if now > term_ended_at + DEGRADATION_DURATION_S:
+            for latencies in reported:
+                self.record_term_latencies(latencies)
+        is_term_recent = now < term_ended_at + TERM_LATENCY_RETENTION_S
+        is_known = is_term_recent and self._term_latency_s < math.inf
+        min_latency_s = self._term_latency_s if is_known else 0.0
+        is_slower = any(_is_faster(own, leader, min_latency_s) for leader in reported)
+        self.is_leader_slower.update_value(now, is_slower)
+
+
+def _is_faster(own: Latencies, leader: Latencies, min_latency_s: float) -> bool:
+    """Return whether most of the leader's workers would answer this coordinator much sooner."""
+    faster_count = 0
+    for address, leader_s in leader.items():
+        own_s = max(own.get(address, math.inf), min_latency_s)
+        faster_count += leader_s > max(MIN_LATENCY_RATIO * own_s, own_s + MIN_EXCESS_LATENCY_S)
+    return 2 * faster_count > len(leader)
+
+
 class TakeoverEvidence:
     def __init__(self, timeouts: Timeouts = DEFAULT_TIMEOUTS) -> None:
         self._timeouts = timeouts
         self._reports: dict[int, tuple[float, LeaderReport]] = {}  # By gateway id, with the time.
         self._lacks_gateways = _Condition()
         self._lacks_workers = _Condition()
-        self._is_slower = _Condition()
+        self._total = _LatencyComparison()
+        # Where both wait for a core, that wait hides a faulty link from `_total`.
+        self._uncontended = _LatencyComparison()
         self._required_outage_s = self._timeouts.leader_report_s
         self._term_ended_at = -math.inf
-        self._term_latency_s = math.inf  # Any leader's lowest, since this one's last election.
 
     def record_report(self, now: float, gateway_id: int, report: LeaderReport) -> None:
         self._reports[gateway_id] = now, report
 
     def record_term_start(self) -> None:
-        self._term_latency_s = math.inf
+        self._total.record_term_start()
+        self._uncontended.record_term_start()
 
-    def record_term_latencies(self, latencies: Mapping[str, float]) -> None:
-        if latencies:
-            latency_s = statistics.median(latencies.values())
-            self._term_latency_s = min(self._term_latency_s, latency_s)
+    def record_term_latencies(
+        self, latencies: Latencies, uncontended_latencies: Latencies = NO_LATENCIES
+    ) -> None:
+        self._total.record_term_latencies(latencies)
+        self._uncontended.record_term_latencies(uncontended_latencies)
 
     def record_term_end(self, now: float) -> None:
         self._term_ended_at = now
@@ -66,7 +114,12 @@ class TakeoverEvidence:
         return sorted({a for report in self._list_reports(now) for a in report.unreachable_workers})
 
     def update_conditions(
-        self, now: float, latencies: Mapping[str, float], *, reaches_workers: bool
+        self,
+        now: float,
+        latencies: Latencies,
+        uncontended_latencies: Latencies = NO_LATENCIES,
+        *,
+        reaches_workers: bool,
     ) -> None:
         """Record which reasons for a takeover hold now.
 
@@ -84,15 +137,16 @@ class TakeoverEvidence:
             # The standby cannot reach them either, so the leader gets time to reconnect.
             self._required_outage_s = CONNECT_TIMEOUT_S + self._timeouts.leader_report_s
 
-        # By then, the successor's means no longer include its probes as a standby.
-        if now > self._term_ended_at + DEGRADATION_DURATION_S:
-            for report in reports:
-                self.record_term_latencies(report.worker_latencies)
-        is_slower = any(self._is_faster(now, latencies, r.worker_latencies) for r in reports)
-        self._is_slower.update_value(now, is_slower)
+        reported = [report.worker_latencies for report in reports]
+        self._total.update_condition(now, self._term_ended_at, latencies, reported)
+        reported = [report.uncontended_latencies for report in reports]
+        self._uncontended.update_condition(
+            now, self._term_ended_at, uncontended_latencies, reported
+        )
 
     def find_takeover_reason(self, now: float) -> str | None:
-        if self._is_slower.has_lasted(now, DEGRADATION_DURATION_S):
+        conditions = self._total.is_leader_slower, self._uncontended.is_leader_slower
+        if any(condition.has_lasted(now, DEGRADATION_DURATION_S) for condition in conditions):
             return "the active coordinator reaches the workers much more slowly than this one"
         if now < self._term_ended_at + MIN_STANDBY_S:
             return None
@@ -107,18 +161,3 @@ class TakeoverEvidence:
         deadline = now - self._timeouts.leader_report_s
         self._reports = {key: item for key, item in self._reports.items() if item[0] > deadline}
         return [report for _, report in self._reports.values()]
-
-    def _is_faster(self, now: float, own: Mapping[str, float], leader: Mapping[str, float]) -> bool:
-        """Return whether most of the leader's workers would answer this coordinator much sooner.
-
-        If the load of a term causes the latency, the leader's successor has it too. The lowest
-        latency of a recent leader is therefore a lower bound, which prevents flapping.
-        """
-        is_term_recent = now < self._term_ended_at + TERM_LATENCY_RETENTION_S
-        is_known = is_term_recent and self._term_latency_s < math.inf
-        min_latency_s = self._term_latency_s if is_known else 0.0
-        faster_count = 0
-        for address, leader_s in leader.items():
-            own_s = max(own.get(address, math.inf), min_latency_s)
-            faster_count += leader_s > max(MIN_LATENCY_RATIO * own_s, own_s + MIN_EXCESS_LATENCY_S)
-        return 2 * faster_count > len(leader)

@@ -46,16 +46,21 @@ class LeaderTransferMonitor:
         return reason is not None
 
     async def run(self) -> NoReturn:
-        evidence = self._evidence
+        evidence, probe = self._evidence, self._probe
         while True:
             if self._is_active:
-                evidence.record_term_latencies(self._probe.get_latencies(discounts_load=True))
+                evidence.record_term_latencies(
+                    probe.get_latencies(discounts_load=True),
+                    probe.get_uncontended_latencies(discounts_load=True),
+                )
             else:
                 addresses = evidence.list_unreachable_workers(time.monotonic())
                 reaches_workers = await self._can_reach_any(addresses)
-                latencies = self._probe.estimate_leader_latencies()
                 evidence.update_conditions(
-                    time.monotonic(), latencies, reaches_workers=reaches_workers
+                    time.monotonic(),
+                    probe.estimate_leader_latencies(),
+                    probe.get_uncontended_latencies(),
+                    reaches_workers=reaches_workers,
                 )
             await asyncio.sleep(CHECK_INTERVAL_S)
 

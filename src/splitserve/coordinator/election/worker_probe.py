@@ -1,10 +1,11 @@
 """Measures how well this coordinator reaches the workers, whether it is active or not."""
 
 import asyncio
+import contextlib
 import statistics
 import time
 from collections import defaultdict, deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
@@ -14,6 +15,7 @@ from splitserve.rpc.pool import PooledEndpoint
 
 PROBE_INTERVAL_S = 0.25
 PROBE_TIMEOUT_S = 0.15  # Below TCP's retransmission timeout, so a lost packet counts as this.
+FINAL_POLL_S = 0.002  # Above the event loop's timer resolution.
 PROBED_WORKER_COUNT = 5
 SAMPLE_COUNT = 6
 # A process that gets this share of a core is not starved, and would wait for its core on any host.
@@ -35,6 +37,7 @@ class _Sample(NamedTuple):
     latency_s: float
     is_busy: bool
     run_delay_s: float
+    uncontended_latency_s: float
 
 
 class WorkerProbe:
@@ -58,25 +61,26 @@ class WorkerProbe:
         With `discounts_load`, a probe counts as 0 if this process was busy. That lower bound suits
         a judgement of this coordinator. As a baseline, it would make healthy nodes look slow.
         """
-        return {
-            address: statistics.fmean(
-                0.0 if discounts_load and sample.is_busy else sample.latency_s for sample in samples
-            )
-            for address, samples in self._get_full_windows().items()
-        }
+        return self._average_samples(lambda sample: sample.latency_s, discounts_load)
+
+    def get_uncontended_latencies(self, *, discounts_load: bool = False) -> dict[str, float]:
+        """Like `get_latencies`, but without this process's time in a run queue."""
+        return self._average_samples(lambda sample: sample.uncontended_latency_s, discounts_load)
 
     def estimate_leader_latencies(self) -> dict[str, float]:
         """Return the mean seconds that this standby's probes could take under a leader's load."""
+        return self._average_samples(
+            lambda sample: sample.latency_s + LEADER_RUN_DELAY_RATIO * sample.run_delay_s
+        )
+
+    def _average_samples(
+        self, get_latency: Callable[[_Sample], float], discounts_load: bool = False
+    ) -> dict[str, float]:
         return {
             address: statistics.fmean(
-                sample.latency_s + LEADER_RUN_DELAY_RATIO * sample.run_delay_s for sample in samples
+                0.0 if discounts_load and sample.is_busy else get_latency(sample)
+                for sample in self._samples[address]
             )
-            for address, samples in self._get_full_windows().items()
-        }
-
-    def _get_full_windows(self) -> dict[str, deque[_Sample]]:
-        return {
-            address: self._samples[address]
             for address in self._addresses
             if len(self._samples[address]) == SAMPLE_COUNT
         }
@@ -105,11 +109,9 @@ class WorkerProbe:
         due_at, idle_cpu_s = time.monotonic() + delay_s, time.process_time()
         await asyncio.sleep(delay_s)
         sent_at, sent_cpu_s = time.monotonic(), time.process_time()
+        sent_run_delay_s = read_run_delay()
         try:
-            async with asyncio.timeout(PROBE_TIMEOUT_S):
-                await self._endpoint.send_request(address, CheckLiveness())
-        except TimeoutError:
-            pass
+            is_answered = await self._send_probe(address)
         except (OSError, RemoteError):
             self._samples[address].clear()
             return
@@ -118,5 +120,30 @@ class WorkerProbe:
         elapsed_s = time.monotonic() - due_at + delay_s
         is_busy = time.process_time() - idle_cpu_s > BUSY_CPU_SHARE * elapsed_s
         latency_s = min(lateness_s + round_trip_s, PROBE_TIMEOUT_S)
-        run_delay_s = max(read_run_delay() - initial_run_delay_s, 0.0)
-        self._samples[address].append(_Sample(latency_s, is_busy, run_delay_s))
+        sleep_run_delay_s = max(sent_run_delay_s - initial_run_delay_s, 0.0)
+        reply_run_delay_s = max(read_run_delay() - sent_run_delay_s, 0.0)
+        uncontended_s = PROBE_TIMEOUT_S  # A free core would not have made a missing reply arrive.
+        if is_answered:
+            uncontended_s = max(lateness_s - sleep_run_delay_s, 0.0)
+            uncontended_s += max(round_trip_s - reply_run_delay_s, 0.0)
+        run_delay_s = sleep_run_delay_s + reply_run_delay_s
+        sample = _Sample(latency_s, is_busy, run_delay_s, min(uncontended_s, latency_s))
+        self._samples[address].append(sample)
+
+    async def _send_probe(self, address: str) -> bool:
+        """Return False if the socket has no reply after `PROBE_TIMEOUT_S`.
+
+        The event loop polls between two timers, so a reply that waited for this process counts.
+        """
+        loop = asyncio.get_running_loop()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(None) as timeout:
+                timer = loop.call_later(
+                    PROBE_TIMEOUT_S, lambda: timeout.reschedule(loop.time() + FINAL_POLL_S)
+                )
+                try:
+                    await self._endpoint.send_request(address, CheckLiveness())
+                finally:
+                    timer.cancel()
+                return True
+        return False

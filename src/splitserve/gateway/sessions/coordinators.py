@@ -212,9 +212,9 @@ class CoordinatorPool:
     def _report_to_standbys(self) -> None:
         """Tell the standbys how well the active coordinator serves, in case they can do better."""
         report = LeaderReport(is_reachable=len(self._peers) == self._coordinator_count)
-        if (status := self.get_status()) and self.last_active:
-            latencies = self.last_active.worker_latencies
-            report = LeaderReport(True, _list_unreachable_workers(status), latencies)
+        if (status := self.get_status()) and (active := self.last_active):
+            latencies = active.worker_latencies, active.uncontended_latencies
+            report = LeaderReport(True, _list_unreachable_workers(status), *latencies)
         for connection, peer in self._peers.items():
             if peer.announcement.status is None:
                 connection.send_message(report)
