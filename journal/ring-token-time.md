@@ -106,5 +106,22 @@ refused. The cells are tokens/s.
 | 8 | 13.9 | 16.3 | 12.9 | 16.1 | 11.3 | 7.3 | 9.8 | 13.3 |
 
 The guess does not hold for seven and eight workers, and the removal of hole punching (08dffbb) did not help them
-either. Eight workers lose a third of their rate from the isolation onward. The cause is untraced; false reports of slow
-workers, which move layers, are the first suspect.
+either. Eight workers lose a third of their rate from the isolation onward.
+
+## Why faults lowered the rate for so long
+
+Seven workers reproduced it. These runs shared the host with other work, and their tokens were not checked.
+
+| Cause | Evidence | Change | Its own gain |
+|---|---|---|---|
+| Kernels overran, because their thread waited for the GIL | [native-run-queue.md](native-run-queue.md) | The run queue | See there |
+| A worker that loads layers for a move has slower steps. It was judged 1.8 to 2.7 times slower, and gave layers to neighbours, which then had to load | 19 further changes of the route in 7 s, after one isolation | No device becomes degraded by steps that ran while it loaded | Not measured alone. With both changes, four faults gave no verdict |
+| Every tick examined the tails of all layers on disk, for 1 ms | The longest callback of the event loop | One layer per tick, unless a tail is nearly full | The loop's time in ticks fell from 4.6 to 3.9%. Its effect on the rate is below the noise |
+
+What remains is the `mixed` layout's cost. After a stall of 2.0 to 2.3 s, the third worker runs two ranges, so its link
+carries the activations twice and allows about 12 tokens/s. That lasts for 4 to 8 s: all memories are full, so up to nine layers
+must move one after the other before the stray ones fit. The returning worker's catch-up then costs a further 2 tokens/s.
+
+In one of two runs, five workers lagged briefly behind that link. The move's target was planned again, and a running load
+was lost, which cost 1.6 s. Keeping the target through a small lag was built and not kept: the lag did not occur in
+its run, so it has no measured gain, and it lets a move wait for a replica without a limit.
