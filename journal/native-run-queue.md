@@ -48,10 +48,10 @@ Means per token, in ms, from windows of 3 s with at most 0.3 stolen cores. The t
 
 | | Python thread | Run queue |
 |---|--:|--:|
-| Stages that overrun | 19 to 56% | 2 to 9% |
-| Time beyond the emulated deadlines | 1.1 to 4.5 | 0.1 to 0.7 |
-| Waiting for busy devices | 4.6 to 11.3 | 4.1 to 7.4 |
-| Tokens/s | 15.0 to 19.0 | 17.3 to 19.9 |
+| Stages that overrun | 19 to 56% | 2 to 12% |
+| Time beyond the emulated deadlines | 1.1 to 4.5 | 0.1 to 1.0 |
+| Waiting for busy devices | 4.6 to 11.3 | 4.1 to 9.3 |
+| Tokens/s | 15.0 to 19.0 | 16.2 to 19.9 |
 
 ## Tried afterwards, and not kept
 

@@ -115,7 +115,7 @@ Seven workers reproduced it. These runs shared the host with other work, and the
 | Cause | Evidence | Change | Its own gain |
 |---|---|---|---|
 | Kernels overran, because their thread waited for the GIL | [native-run-queue.md](native-run-queue.md) | The run queue | See there |
-| A worker that loads layers for a move has slower steps. It was judged 1.8 to 2.7 times slower, and gave layers to neighbours, which then had to load | 19 further changes of the route in 7 s, after one isolation | No device becomes degraded by steps that ran while it loaded | Not measured alone. With both changes, four faults gave no verdict |
+| A worker that loads layers for a move has slower steps. It was judged 1.8 to 2.7 times slower, and gave layers to neighbours, which then had to load | 18 further changes of the route in 7 s, after one isolation | No device becomes degraded by steps that ran while it loaded | Not measured alone. With both changes, four faults gave no verdict |
 | Every tick examined the tails of all layers on disk, for 1 ms | The longest callback of the event loop | One layer per tick, unless a tail is nearly full | The loop's time in ticks fell from 4.6 to 3.9%. Its effect on the rate is below the noise |
 
 What remains is the `mixed` layout's cost. After a stall of 2.0 to 2.3 s, the third worker runs two ranges, so its link
