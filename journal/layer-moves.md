@@ -66,6 +66,11 @@ A fixed delay of 0.2 s would add 0.1 s to every freeze. The adaptive one costs t
 its minimum fall to 75 ms: ten modelled workers stall for 0.77 s instead of 0.815 s (one run each). The first pause
 after a quiet period still evicts backups.
 
+A pause also cost 4.1 s while a returned worker was still catching up. Another worker was silent for just over 75 ms, and the
+only route without it used the lagging one, whose layers were in memory and so moved at once. The silent worker answered
+20 ms later, but all 200 sessions then recomputed the 5 s that they had produced meanwhile. No layer now moves to a lagging
+replica during the first 0.5 s of a silence, or while the route is intact. A crash does not wait.
+
 After a power loss of all seven, workers read 830 to 940 MB for ranges of 500 MB. Replicas lagged briefly as their
 peers' layers reached memory, and each lag planned the failover again. A failover now keeps its target while that can
 run. A test of the mover reproduces the delay, but the loader's restarted reads may have caused part of it.

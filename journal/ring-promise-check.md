@@ -136,3 +136,9 @@ at e74a368 waited too, and were all released together after 133 s, just after th
 The prefill queue's priority is the arrival time plus `PREFILL_AGING_S` (2 ms) per pending token. A request therefore
 passes a prompt of 7,000 tokens only if it arrives within 14 s of it, which matches the records. The probes repeat one
 cached prompt, which probably leaves so few rows that they bypass the queue. A new short prompt was not tried.
+
+## A real model on six workers
+
+SmolLM2-135M-Instruct ran on a local ring of six (`cluster up --workers 6 --threads 1`). The openai SDK streamed six
+completions of 120 tokens at temperature 0.7, and each worker in turn was killed after the 20th token. All 720 tokens
+equalled the reference's. The host had other load, so the stalls of 0.3 to 1.0 s are no measurement.

@@ -114,6 +114,33 @@ def test_paused_worker_serves_as_soon_as_it_wakes(pause_s):
     assert ring.mover.route == ring.home_route
 
 
+@pytest.mark.parametrize("worker_count", [6, 7, 8])
+@pytest.mark.parametrize("pause_s", [0.05, 0.15, 0.4])
+def test_short_pause_moves_no_shard_to_a_worker_that_is_catching_up(worker_count, pause_s):
+    for paused_id in range(1, worker_count):
+        ring = Ring(*place_roverlake(worker_count))
+        ring.levels[0] = Availability.STALLED
+        ring.run_until_settled()
+        ring.levels[0], ring.lagging_ids = Availability.AVAILABLE, {0}
+        ring.run_until_settled()
+        ring.levels[paused_id] = Availability.STALLED
+        ring.run_for(pause_s)
+        ring.levels[paused_id] = Availability.AVAILABLE
+        for _ in range(20):
+            ring.run_for(TICK_S)
+            assert ring.mover.route and 0 not in ring.mover.route
+
+
+def test_worker_that_is_catching_up_serves_once_another_one_stays_silent():
+    ring = Ring(*place_roverlake(7))
+    ring.levels[0] = Availability.STALLED
+    ring.run_until_settled()
+    ring.levels[0], ring.lagging_ids = Availability.AVAILABLE, {0}
+    ring.levels[3] = Availability.STALLED
+    ring.run_until_settled()
+    assert 0 in ring.mover.route and 3 not in ring.mover.route
+
+
 def test_new_scheduler_continues_a_failover():
     ring = Ring(*place_roverlake(6))
     ring.levels[3] = Availability.DOWN

@@ -263,15 +263,25 @@ class ShardMover:
             if view and view.availability < Availability.DOWN and shard not in view.loaded:
                 self._owners[shard] = NO_WORKER
 
+    def _can_keep_owners(self) -> bool:
+        """Return whether every owner serves, or has been silent so briefly that it may continue.
+
+        On a replica that lags, all sequences would instead recompute what it has missed.
+        """
+        is_recent = self.route or self._clock.now - self._routed_at < LAST_REPLICA_RETENTION_S
+        return self._is_served_by(Availability.STALLED if is_recent else Availability.UNRELIABLE)
+
     def _advance_owners(self) -> None:
         """Move the loaded shards, nearest first, because a gap in a range adds two hops."""
-        for worker_id, view in self._views.items():
-            for shard in takewhile(view.loaded.__contains__, self._list_incoming_shards(worker_id)):
+        may_lag = not self._can_keep_owners()
+        ready = {i: v.loaded if may_lag else v.loaded & v.synced for i, v in self._views.items()}
+        for worker_id, shards in ready.items():
+            for shard in takewhile(shards.__contains__, self._list_incoming_shards(worker_id)):
                 self._owners[shard] = worker_id
         for shard, worker_id in enumerate(self._target or ()):
             if self.route and self._can_serve(self._owners[shard], shard, Availability.DRAINING):
                 continue
-            if shard in self._views[worker_id].loaded:
+            if shard in ready[worker_id]:
                 self._owners[shard] = worker_id
             elif not self._can_serve(self._owners[shard], shard, Availability.STALLED):
                 holders = (i for i, offer in self._offers.items() if shard in offer)
