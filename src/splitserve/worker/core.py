@@ -104,7 +104,7 @@ class WorkerCore:
         replica, self.replica = self.replica, None
         self.layers = LayerSet(_EMPTY_LAYOUT, 0)
         if replica:
-            self._empty_table.inventory_version = replica.cache.table.inventory_version + 1
+            self._empty_table = BlockTable(_EMPTY_LAYOUT, replica.cache.table.inventory_version + 1)
             replica.cache.detach_storage()
 
     def attach_empty_pool(self, handle: str, layout: KvLayout) -> None:
@@ -163,7 +163,7 @@ class WorkerCore:
             case MaskFinished(job):
                 self._steps.constraints.finish_job(job)
             case MaskTimedOut(job):
-                job.is_late = True
+                self._steps.constraints.record_timeout(job)
             case CopyBlocks() | DropBlocks() | FetchBlocks() if self.replica:
                 self.replica.handle_command(event, now)
             case PeerUnreachable(worker_id) if self.replica:

@@ -49,7 +49,6 @@ class MaskJob:
     matcher: Matcher | None = None  # The job sets these three.
     is_slow: bool = False
     mask: bytes | None = None  # It stays None if the job fails.
-    is_late: bool = False
 
     def create_successor(self, token_ids: Sequence[int]) -> "MaskJob":
         return MaskJob(self.key, self.graph, self.grammar, token_ids, self.matcher, self.is_slow)

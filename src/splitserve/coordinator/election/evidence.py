@@ -75,8 +75,12 @@ def _is_faster(own: Latencies, leader: Latencies, min_latency_s: float) -> bool:
     faster_count = 0
     for address, leader_s in leader.items():
         own_s = max(own.get(address, math.inf), min_latency_s)
-        faster_count += leader_s > max(MIN_LATENCY_RATIO * own_s, own_s + MIN_EXCESS_LATENCY_S)
+        faster_count += is_much_slower(leader_s, own_s)
     return 2 * faster_count > len(leader)
+
+
+def is_much_slower(latency_s: float, reference_s: float) -> bool:
+    return latency_s > max(MIN_LATENCY_RATIO * reference_s, reference_s + MIN_EXCESS_LATENCY_S)
 
 
 class TakeoverEvidence:

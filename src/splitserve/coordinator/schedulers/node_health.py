@@ -3,7 +3,7 @@
 import math
 from collections import deque
 
-from splitserve.coordinator.election.evidence import MIN_EXCESS_LATENCY_S, MIN_LATENCY_RATIO
+from splitserve.coordinator.election.evidence import is_much_slower
 
 PROBATION_S = 5.0
 # Only a node's processes notice a partition, so it is tried again after this long.
@@ -38,8 +38,7 @@ class NodeHealth:
             self._problem = "starting", "it has just reconnected"
             self._available_at = now + PROBATION_S * self._has_answered
         self._has_answered = True
-        limit_s = max(MIN_LATENCY_RATIO * worker_latency_s, worker_latency_s + MIN_EXCESS_LATENCY_S)
-        self._late_samples.append(latency_s > limit_s)
+        self._late_samples.append(is_much_slower(latency_s, worker_latency_s))
         if sum(self._late_samples) > MAX_LATE_COUNT:
             detail = "it responds later than the workers; check its load and its link"
             self._record_problem(now + PROBATION_S, "slow", detail)

@@ -32,6 +32,7 @@ class _Constraint:
     token_ids: "array[int]" = field(default_factory=lambda: array("I"))
     submitted_count: int = 0  # Of `token_ids`, in `job` and the jobs before it.
     is_running: bool = False
+    is_late: bool = False  # Steps no longer wait for `job`.
     expires_at: float = 0.0
 
     @property
@@ -67,7 +68,7 @@ class Constraints:
     def is_mask_due(self, deltas: _Deltas) -> bool:
         """Return whether the step should wait, because a mask is running and not yet late."""
         constraints = filter(None, (self._constraints.get(item.key) for item in deltas.values()))
-        return any(item.is_running and not item.job.is_late for item in constraints)
+        return any(item.is_running and not item.is_late for item in constraints)
 
     def attach_masks(self, deltas: _Deltas, batch: Batch) -> dict[int, int]:
         """Set `batch.masks`, and return the step's `StepResult.mask_positions`."""
@@ -104,6 +105,11 @@ class Constraints:
             constraint.is_running = False
             self._update_mask(constraint)
 
+    def record_timeout(self, job: MaskJob) -> None:
+        constraint = self._constraints.get(job.key)
+        if constraint and constraint.job is job:
+            constraint.is_late = True
+
     def evict_constraints(self, now: float) -> None:
         while self._constraints:
             oldest = next(iter(self._constraints.values()))
@@ -119,6 +125,7 @@ class Constraints:
         new_token_ids = constraint.token_ids[constraint.submitted_count :]
         constraint.job = constraint.job.create_successor(new_token_ids)
         constraint.submitted_count, constraint.is_running = len(constraint.token_ids), True
+        constraint.is_late = False
         self._effects.append(ComputeMask(constraint.job))
 
 
