@@ -163,9 +163,53 @@ Without a limit, two runs took 19 and 20 s, so the prompt would still take three
 that averaging alone would end the collapse, was wrong. With all changes, `benchmarks.scheduler_model` on seeds 6 to 11
 gave 26.05 tokens/s against 26.15, and stalls of 120 to 152 ms against 116 to 138.
 
-The changes were not merged, because together they fail two fault simulations. Neither failure was traced.
+The changes were not merged, because together they fail two fault simulations. The next section traces the first.
 
 | Test | Failure | Passes without |
 |---|---|---|
 | `test_promises_hold_with_six_shards_and_the_default_settings[8]` | A hung device stalls for 1.37 s | Change 1 or 3 |
 | `test_ring_moves_layers_off_a_degraded_worker_until_it_recovers[slow:3-7]` | 0.899 of the healthy rate, with a limit of 0.9 | Change 1 or 2 |
+
+## The token time was the larger error
+
+Traces in virtual time, with those three changes and a jitter of sigma 0.2, showed why gaps remained. **The changes in
+this section are not merged either.** Their figures are from a model only.
+
+| Finding | Change |
+|---|---|
+| The token time is an average of four tokens, which a prompt freezes. It was 1.42 times the true one for 12 s, and the window aimed at 1.8 times that | It covers up to 32 tokens, unless the load changes or outliers last for three |
+| On a shared bus, the prompt raised the other route's token time to 2.5 times the true one. A prompt or a session that moves there gets that target | While the group has a long backlog, a route's token time rises only in its own pause |
+| The window doubled from 24 to 48 rows at an excess of 0.3, although the first rows are the cheapest | It grows at most in proportion to the permitted token time |
+| Jitter alone gave gaps of 1.6 to 1.7 token times, which the slowdown multiplies | The target leaves room for five mean deviations, down to half of its value |
+| From 16 to 32 rows, the window added steps of four rows, which cost more than larger steps | Four steps grow to eight rows each first, if rows are cheap |
+
+These are the first token in seconds and the worst gap in token times. The seeds with jitter were not used for tuning.
+
+| Device, sessions, prompt | Before | All changes | Least share kept |
+|---|--:|--:|--:|
+| Sigma 0.2, 4, 2,000, four seeds | 24 to 33, 3.7 to 4.9 | 17 to 29, 2.5 to 2.8 | 0.54, 0.58 |
+| Sigma 0.4, 4, 1,000, two seeds | 14 to 29, 7.1 to 8.4 | 24 to 27, 4.2 to 10.9 | 0.33, 0.56 |
+| A bus that two workers fill, 2, 500 | 10.1, 2.5 | 3.9, 2.0 | 0.46, 0.65 |
+| `cpu`, 2, 5,000 | 20.4, 2.3 | 21.6, 2.4 | 0.59, 0.60 |
+| `cpu`, 2, 5,000, with a setting of 0.25 | 10.8, 4.5 | 10.8, 5.1 | 0.34, 0.33 |
+
+The four seeds of the tuning gave gaps of 2.4 to 3.1 at sigma 0.2. At 0.4, false suspicions moved sessions about a hundred
+times per run, including the warm-up. `benchmarks.scheduler_model` on seeds 6 to 11 gave 26.00 tokens/s against 26.15, and
+stalls of 111 to 138 ms against 116 to 138.
+
+| Attempt | Result |
+|---|---|
+| Fill steps to eight rows before using a third step | Two large steps queue behind each other: 45 to 54 s for 3,000 tokens, against 35 |
+| Scale the growth from the rows in flight, not from the window | Rounding kept a window of 6 at 4 rows, so it never grew: 7.1 s for 500 tokens on `cpu`, against 1.7 |
+| Round the count of steps up | The bus that two workers fill took 6.8 to 10.5 s. Contention on the bus looks like a cost of rows |
+| Restart the average at one outlier | One slow token in a pause raised the token time by 41%, and a gap was 3.8 |
+
+The two earlier failures are gone, but two other simulations fail. In both, the changes only alter which events a seed gets.
+
+| Test | Cause |
+|---|---|
+| `test_promises_hold_with_six_shards_and_the_default_settings[4]`, and `[8]` before | A client disconnects and resumes. Its answer is then queued for KV blocks for over 1.1 s, while new sessions overtake it. The test counts that wait as the stall of the worker's fault |
+| `test_fencing.py::test_simulation_fails_without_a_safeguard[remove_route_fencing]` | It needs a race in one of eight seeds, and only the last one had it. Of 40 seeds, 14 find the race with the changes, and 11 without |
+
+One flaw remains in the third change of the previous section: rows that are stuck at a slow worker of an abandoned route
+delay nobody, so the new route's window grows as if they were free.
