@@ -106,3 +106,19 @@ commits, but only thirty groups were run with that. One epoch for all pending jo
 
 [Scheduler nodes](scheduler-nodes.md) now provide the schedulers' cores. The main process remains the limit, at
 [about fifteen groups](coordinator-at-scale.md). Why a ring's takeover is slower was not traced.
+
+## Third run
+
+Commit bcc67c3, on otherwise idle virtual machines. A hundred groups ran twice, for 14 and 20 minutes, and were stopped
+before their first figures, so 1,200 workers remain an extrapolation: about 3 cores for the main process and 25 for the schedulers.
+
+| | 1 group | 10 | 30 | 1 ring of 8 | 15 rings |
+|---|--:|--:|--:|--:|--:|
+| Tokens/s | 4,192 | 41,600 | 124,646 | 3,054 | 45,828 |
+| Longest gap, ms | 81 | 104 | 135 | 95 | 137 |
+| Main process, cores | 0.05 | 0.29 | 0.94 | 0.04 | 0.39 |
+| Schedulers, cores | 0.22 | 2.0 | 7.4 | 0.19 | 4.0 |
+| Takeover: the main core's CPU time, s | 0.05 | 0.29 | 0.99 | 0.05 | 0.51 |
+| Takeover: longest gap without CPU time, ms | 201 | 188 | 237 | 208 | 522 |
+
+A [real main process](scale-run.md#fourth-run) used three times the model's CPU time at ten groups.

@@ -1,7 +1,8 @@
 # Ten groups on separate machines
 
-One service of 120 workers served 2,000 sessions, in three runs on different virtual machines. The [third](#third-run) was
-short and had a faulty set-up; its median was 19.9 tokens/s. The table has the other two. The code, the
+One service of 120 workers served 2,000 sessions, in four runs on different virtual machines. The [fourth](#fourth-run)
+is the newest. The [third](#third-run) was
+short and had a faulty set-up; its median was 19.9 tokens/s. The table has the first two. The code, the
 MTU and the selection of machines all changed in between, so **the columns do not isolate any one change.**
 
 | Target | Second run | | First run |
@@ -12,6 +13,67 @@ MTU and the selection of machines all changed in between, so **the columns do no
 | A takeover within 5 s | 2.09, 2.41 and 2.28 s | Met | **5.53**, 4.71 and **5.66 s** |
 | A cold start of 120 workers in twice the time of 12 | Not repeated with the caps | | 153 and 108 s from the placement |
 | Every token equals the reference | All 18,814,824 of the five loads | Met | All 17,550,788 of the eleven loads |
+
+## Fourth run
+
+**Every target was missed or not measured, and one stall violated P5.** All 9,727,050 tokens of the measured loads equal
+the reference. Pairs ran commit 26bbfbc, before the workers' run queue, and rings cddc1cb. Each load ran once.
+
+| Target | Result |
+|---|---|
+| A median of 20 tokens/s at 2,000 sessions | 19.2 over 40 s; 37,852 in total |
+| Worker faults stall for under 300 ms | 402 ms; 421 ms across a reconnection |
+| Skewed first tokens within 5 s at p99 | 21.8 s; 7.4 s after the first minute; follow-ups 4.5 s |
+| A burst delays no stream | 400 new sessions lowered the median to 16.2 for 15 s. The gaps' p99 went from 192 to 203 ms, and the longest from 380 to 419 |
+| A coordinator's loss costs under 1 s | Median and worst session: 1.5 and 3.2 s (kill), 1.4 and 3.1 s (freeze), 1.3 and 2.5 s (kill, with the standby still `starting`) |
+| Fifteen rings at 90% of one | Not measured: they did not start |
+
+### Method
+
+Separate virtual machines, none selected or ordered: 128 workers with 3 cores and 40 Mbit/s, three log nodes (3 cores),
+two coordinators (4), three scheduler nodes (6), and three machines (8) with three gateways each and the clients, which
+used loopback. The MTU was 1,500, and the caps followed the preload. Idle round trips between workers were 1.7 to 4.7 ms,
+with a median of 3.0. Hosts stole up to 0.5 cores from a worker. The load started 19 s late, which shortened its interval
+without a fault. `skewed` followed on the same cluster, for 310 s with 28 faults of the first run's kinds.
+
+A rehearsal on other machines, at bcc67c3, gave the figures of one group. The ceiling is 35.6 ms plus six hops at half a
+round trip, as in [vm-token-time.md](vm-token-time.md#what-is-left). The 522,560 tokens of its two rows equal the reference.
+
+| Groups | Round trip, ms | Median tokens/s | Ceiling | Steps that overran | Longest gap, ms |
+|---|--:|--:|--:|--:|--:|
+| One of pairs (rehearsal) | 3.3 | 18.9 | 22.0 | 15% | 203; 318 at a coordinator's kill |
+| Ten of pairs | 3.0 | 19.2 | 22.5 | 13% | 380 |
+| One ring of eight (rehearsal) | 3.9 under load | 11.7 | | 36% | 216 |
+| One ring of eight, beside the fifteen that were loading | 5.0 under load | 10.8 | | 17% | 370 |
+
+The second ring had 12.6 tokens/s for 20 s. One worker was then repeatedly judged to have 10 to 22 ms more network delay,
+and the route changed 24 times. The first ring also lost rate once a worker was judged slow.
+
+### Where the time goes
+
+**The main process is the bottleneck.** It used 0.9 cores for `long-context` and 0.86 for `skewed`, against 0.58 in the
+second run, and 1.0 after a takeover. A profile of `skewed` had 24% in commits, 15% in sending frames and 10% in following
+its own log. The gaps' p99 was 192 ms, and 76 ms for one group.
+
+The worst gaps without a takeover hit half or all of the streams at once, also without a fault, and no machine's timer
+was over 40 ms late then. That points at the main process or a commit; a garbage collection is an untested guess. The
+402 ms began 7 s after a fault. A profiler sampled the coordinator for 15 s of that load.
+
+In a takeover, the first tokens came 0.94 to 1.38 s after the election, of which starting the sequences took 0.4 to 0.75 s.
+
+**An unplanned takeover stalled streams for 2 to 11 s, and a few for up to 26 s.** The killed coordinator had been standing
+by again for 2.5 s when the log reported its saturated successor as silent. It had 128 of 2,402 sessions, and the streams
+resumed at about 220 a second. For 131 of them, over 10 s passed without a reported pause, which violates P5; three more
+gaps exceeded P3's limit. Requests that waited for their session's load were silent for over 7 s.
+
+First tokens are bound by the rows that a group computes, as [before](skewed-first-tokens.md). In `benchmarks.balancer_model`
+at 7,000 rows a second, an aging of 2, 0.5, 0.2 and 0 ms per token gave first turns a p99 of 7.7, 6.9, 6.7 and 6.9 s, and
+follow-ups 4.4, 5.1, 5.2 and 5.2 s. It was left unchanged.
+
+### Fifteen rings
+
+After six minutes, no ring had all of its layers, because every worker read its weights from the coordinator
+([weight-distribution.md](weight-distribution.md)). The rehearsal had only one ring, so it could not show that.
 
 ## Third run
 
