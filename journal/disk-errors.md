@@ -33,3 +33,7 @@ kernels, but the cache also holds the block rules, which it does not exercise.
 Each entry now has a BLAKE3 checksum beside it, and is deleted if that is missing or wrong. This also covers files
 that a power loss truncated, since Numba does not sync them. Subclassing Numba's cache would avoid a second read,
 but depends on private attributes of its dispatchers.
+
+A deleted entry must be compiled again, which is the suspected cause of the workers that took 19 to 34 s to start
+[after a power loss](separate-machine-check.md). Since 178c23a, a new entry's files, its checksum and their directory are
+flushed. Neither the cause nor the effect was measured.

@@ -35,3 +35,70 @@ The longest gap, for single faults, with some of them traced and no token compar
 
 Not built: a gateway that subscribes to the other gateways' sessions in advance. It would double the token traffic,
 and leave the cost of the HTTP requests.
+
+## The loss of a whole machine
+
+The first full run of `benchmarks/node_faults.py` missed its limits wherever a gateway failed, and its clients'
+process paused for up to 547 ms. All figures below are diagnostic. They come from five cores of a busy host that also
+ran the clients: `synthetic:tiny` on four workers, with 200 sessions of 7,000 tokens at 20 tokens/s.
+
+### Where the time went
+
+| Part | ms |
+|---|--:|
+| Until a killed gateway's last stream breaks, with the injection's delay | 55 to 90 |
+| Or until `splitserve.client` leaves a frozen one | 450 |
+| The benchmark client's own delay | 50 |
+| Its second request per stream, for the stored position, and its garbage collections | About 300 |
+| One client process moves 200 streams | 60 to 80 |
+| The gateway's CPU time for 200 resumed streams, against a fake coordinator | 140 to 150 |
+| After a takeover, a step and a commit for a session whose client has just returned | 40 to 70 |
+
+The gateway's profile is flat. Its largest item was the writes, 0.2 ms of 0.7 per stream, each of which wakes a
+peer. Decoding the delivered text again took 5%. A resumption reads nothing from the log, because the coordinator has
+the session loaded. The clients used plain HTTP, and the TLS between nodes was not timed alone.
+
+In a prepared takeover, the workers were connected after 7 to 13 ms, the sessions loaded after 24 to 65, and the first
+tokens generated after 74 to 129. With a lost gateway, some takeovers started no sequence for 200 ms, because no client had
+returned. Garbage collection was a wrong guess: no coordinator had one above 4 ms, and a scheduler's took at most
+about 20. A gateway's took up to 68 ms, after a burst and so outside its stall.
+
+The clients' process collected garbage for up to 175 ms, and waited for a core for up to 123. A pause of 547 ms did not
+recur, so its cause is not proven. Each period now records the longest pause and the CPU time in it.
+
+### Changes
+
+Three alternating runs per row, with three faults of each kind per run. Each row includes those above it. The cells have
+the median and the worst gap in ms. The last column omits each run's first fault, when that gateway often had no stream.
+
+| Version | Gateway killed | Machine killed | Machine frozen | Gateway frozen |
+|---|--:|--:|--:|--:|
+| Before | 676 / 954 | 1,062 / 2,058 | 800 / 2,552 | 1,038 / 1,139 |
+| The benchmark resumes with one request, shares two library clients, and collects garbage between faults | 426 / 536 | 474 / 3,469 | 916 / 1,006 | 874 / 1,014 |
+| A cheaper resumption, and a silent gateway left after 300 ms | 404 / 510 | 471 / 644 | 632 / 714 | 742 / 895 |
+| A new coordinator resumes all sessions if a gateway is lost too | 408 / 492 | 419 / 506 | 590 / 630 | 665 / 873 |
+| Not adopted: the library moves eight streams per iteration, so that the gateway starts earlier | | | 591 / 787 | 721 / 1,155 |
+
+The second row changes only the measurement. The fourth cannot affect the last column, so that difference is noise.
+Its own gain is the median wait from a resumed stream's start to its next token after a machine's kill: 68 ms before, 8 after.
+
+The cheaper resumption, as the gateway's CPU time for 200 streams in ms. Each figure is the median of eight bursts:
+
+| Change | Before | After |
+|---|---|---|
+| One task per request instead of three, and only the last bytes of the delivered text decoded | 138, 158, 152 | 135, 148, 132 |
+| Also the headers in the first event's write, one write to the coordinator per iteration, and a cached check of `Host` | 140, 150, 148 | 105, 114, 112 |
+
+**A silent gateway.** The waits added up to 450 ms, not 400, because the other gateway's response was noticed only
+after an interval. The first probe had 250 ms in order to outlast a retransmission. A second probe on a new connection
+covers a lost packet sooner. A shorter silence than 150 ms was rejected: a stream at 10 tokens/s would probe after each token.
+
+**Resuming in advance** needs a lost gateway, because the log does not record that a client has stopped a session.
+Otherwise every takeover would run the abandoned sessions of the last seconds for one more second.
+
+### Open
+
+The gaps of 2,552 and 3,469 ms hit one and two sessions. Each was a run's third machine fault, which is the second on
+the same shard. The sessions were 136, 204 and 242 tokens into their last blocks, and new prompts were then read at only
+100 to 200 tokens/s. That fits a recomputation of those blocks, perhaps because the surviving replica lacked them, but no
+trace confirms it. The 45 machine faults of the later rows had no such gap, which is too few to call it fixed.

@@ -14,6 +14,7 @@
 The waits add up to 400 ms: 150 ms of silence, 100 ms for the probe, and 150 ms after another gateway has
 answered. The probe thus has 250 ms, which covers one retransmission. `python -m benchmarks.operation` measures
 the stall. With a single URL there is nothing to compare with, and the timeouts remain.
+[A later change](gateway-failover.md#the-loss-of-a-whole-machine) shortened the waits to 300 ms.
 
 ## SIGTERM
 
