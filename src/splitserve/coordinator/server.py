@@ -39,6 +39,7 @@ logger = logging.getLogger(__name__)
 
 LOG_CHECK_INTERVAL_S = 0.5
 GC_THRESHOLD = 50_000  # More objects than a commit keeps alive, so that they are freed unscanned.
+GC_DELAY_S = 1.0  # After a term's end, so that a successor on the same host has taken over.
 HANDOVER_TIMEOUT_S = 0.5  # After this, a coordinator that has resigned is a candidate again.
 
 
@@ -162,6 +163,12 @@ class CoordinatorServer:
         finally:
             self._term = None
             self._leader_transfer.record_term_end()
+            asyncio.get_running_loop().call_later(GC_DELAY_S, self._collect_garbage)
+
+    def _collect_garbage(self) -> None:
+        """Free the ended term. The next takeover's allocations would otherwise trigger that."""
+        if self._term is None:
+            gc.collect()
 
     def _dispatch_event(self, event: Event) -> None:
         if self._term:
