@@ -60,8 +60,7 @@ the session loaded. The clients used plain HTTP, and the TLS between nodes was n
 
 In a prepared takeover, the workers were connected after 7 to 13 ms, the sessions loaded after 24 to 65, and the first
 tokens generated after 74 to 129. With a lost gateway, some takeovers started no sequence for 200 ms, because no client had
-returned. Garbage collection was a wrong guess: no coordinator had one above 4 ms, and a scheduler's took at most
-about 20. A gateway's took up to 68 ms, after a burst and so outside its stall.
+returned. A scheduler's garbage collections took at most 24 ms, and a gateway's 77.
 
 The clients' process collected garbage for up to 175 ms, and waited for a core for up to 123. A pause of 547 ms did not
 recur, so its cause is not proven. Each period now records the longest pause and the CPU time in it.
@@ -96,9 +95,23 @@ covers a lost packet sooner. A shorter silence than 150 ms was rejected: a strea
 **Resuming in advance** needs a lost gateway, because the log does not record that a client has stopped a session.
 Otherwise every takeover would run the abandoned sessions of the last seconds for one more second.
 
-### Open
+A later run of the fourth version, on a busier host, was worse: 506 to 667 ms for a machine's kill, 699 to 731 for its
+freeze, 390 to 468 for a coordinator's SIGTERM and 197 to 211 for a gateway's. Its 1,006,144 tokens matched the reference.
+One first token took 10.4 s, which violates the limit of 10.
 
-The gaps of 2,552 and 3,469 ms hit one and two sessions. Each was a run's third machine fault, which is the second on
-the same shard. The sessions were 136, 204 and 242 tokens into their last blocks, and new prompts were then read at only
-100 to 200 tokens/s. That fits a recomputation of those blocks, perhaps because the surviving replica lacked them, but no
-trace confirms it. The 45 machine faults of the later rows had no such gap, which is too few to call it fixed.
+### A coordinator's garbage collections
+
+In the first runs no coordinator had a collection above 4 ms, so I dismissed them. But an ended term leaves about
+40,000 objects in cycles, and a later takeover's allocations trigger their collection. That took 104 to 168 ms of CPU time,
+three times in the run above, and once the new leader was replaced during it. A coordinator now collects 1 s after its
+term, as a standby, in about 50 to 90 ms. Twelve further takeovers had no other collection. The gaps were not compared alternately.
+
+### Single sessions that stall for seconds
+
+The gaps of 2,552 and 3,469 ms hit one and two sessions. My first guess was a lagging replica, but 4 of 20 forced
+takeovers without any worker fault also stalled one or two sessions, for 0.9 to 1.3 s. The longest-stalled sessions were 136
+to 252 tokens into their last blocks, which were therefore among the oldest, and the KV pool was full. A recovered block's age is its
+generation, so the sessions that resume first probably evict those blocks. No trace confirms that.
+
+As an experiment, `BlockRecovery.finish_recovery` made the interrupted sessions' chains the most recently used. One
+run of 23 forced takeovers then had a median of 244 ms and a worst gap of 393. It was not alternated, and the host's load varied.
