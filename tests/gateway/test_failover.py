@@ -85,6 +85,15 @@ async def test_stale_coordinator_is_ignored(harness):
     await check_remaining_tokens(harness, stream)
 
 
+async def test_update_replaces_the_cached_token_count_of_the_snapshot(harness):
+    stream = await harness.open_stream_at(5, stream_options={"include_usage": True})
+    [(_, channel)], [connection] = harness.active.subscriptions, harness.active.connections
+    update = SessionUpdate(channel, 5, [], "stop", None, cached_token_count=3)
+    connection.send_message(SessionUpdates([update]))
+    usage = (await stream.read_to_end()).chunks[-1]["usage"]
+    assert usage["prompt_tokens_details"]["cached_tokens"] == 3
+
+
 async def test_gateway_discounts_its_own_pause(harness):
     stream = await harness.open_stream_at(5)
     harness.active.is_silent = True

@@ -81,12 +81,12 @@ class CheckingGateway(RecordingGateway):
             for update in message.updates:
                 self._apply_update(update)
         elif not isinstance(message, Accepted):
-            self._turns[message.channel].cached_token_count = message.cached_token_count
             self._apply_update(message)
 
     def _apply_update(self, update):
         turn = self._turns[update.channel]
         turn.token_ids += update.token_ids
+        turn.cached_token_count = update.cached_token_count or turn.cached_token_count
         if update.pause_reason:
             turn.pause_reasons.add(update.pause_reason)
         if update.finish_reason:

@@ -76,9 +76,8 @@ def test_follow_up_loads_its_conversation(world, gateway, turns, fault):
             world.kill_worker(worker.worker_id, downtime_s=0.1)
     world.engine.run_for(5)
     scheduled_count = world.sum_counter("scheduled_tokens")
-    # A request that was queued reports an estimate in whole blocks.
     counts = [count_cached_tokens(gateway, turn) for turn in turns[:3]]
-    assert counts == [STORED_COUNT + PARTIAL_COUNT, STORED_COUNT, STORED_COUNT]
+    assert counts == [STORED_COUNT + PARTIAL_COUNT] * 3
     # Each follow-up computes 3 prompt tokens and 3 decode steps.
     assert world.sum_counter("scheduled_tokens") - scheduled_count == 3 * (3 + 3)
 
@@ -116,7 +115,7 @@ def test_follow_up_loads_the_partial_last_block(world, gateway):
     gateway.wait_for_turns([turn])
     world.engine.run_for(2)
     gateway.wait_for_turns([gateway.start_turn(gateway.draw_tokens(127), 1)])
-    assert count_cached_tokens(gateway, turn) == STORED_COUNT  # The estimate of a queued request.
+    assert count_cached_tokens(gateway, turn) == STORED_COUNT + PARTIAL_COUNT
     assert world.sum_counter("loaded_tokens") == STORED_COUNT + PARTIAL_COUNT
 
 
@@ -158,6 +157,14 @@ def test_probes_of_a_full_pool_keep_an_unsaved_conversation(world, gateway, shar
     assert world.sum_counter("loaded_tokens") == 15 * BLOCK_SIZE + (1 if shares_block else 0)
 
 
+def test_queued_new_prompt_has_no_cached_tokens(world, gateway):
+    gateway.wait_for_turns([gateway.start_turn(gateway.draw_tokens(STORED_COUNT), 4)])
+    turn = gateway.start_turn(gateway.draw_tokens(127), 1)  # It is declined until the save ends.
+    gateway.wait_for_turns([turn])
+    assert turn.pause_reasons
+    assert turn.cached_token_count < BLOCK_SIZE
+
+
 def test_another_tenant_loads_nothing(gateway, turns):
     assert count_cached_tokens(gateway, turns[0], tenant="other") == 0
 
@@ -181,7 +188,8 @@ def test_hung_disks_delay_only_one_follow_up(world, gateway, turns):
     durations = []
     for turn in turns[:2]:
         started_at = world.engine.now
-        count_cached_tokens(gateway, turn)
+        cached_count, skipped_count = measure_follow_up(world, gateway, turn)
+        assert cached_count == skipped_count
         durations.append(world.engine.now - started_at)
     assert durations[1] < 3 < durations[0] < 6
 

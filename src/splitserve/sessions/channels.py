@@ -73,9 +73,11 @@ class ChannelTable:
         position: int,
         finish_reason: FinishReason | None,
         pause_reason: str | None,
+        cached_token_count: int,
     ) -> None:
         for channel in tuple(self.get_subscribers(tag)):
             update = SessionUpdate(channel.number, position, [], finish_reason, pause_reason)
+            update.cached_token_count = cached_token_count
             self._updates[channel.gateway_id].append(update)
             if finish_reason:
                 self.close_channel(channel)

@@ -55,6 +55,7 @@ class _Delivery:
     attached_at: float
     progressed_at: float
     opening_channel: Channel | None = None  # Set in `SessionState.OPENING`.
+    awaits_cached_count: bool = False  # It was logged before a group had started it.
     pending_reply_count: int = 0  # They wait for a commit.
     pause_reason: str | None = None
     swept_position: int = 0
@@ -151,7 +152,7 @@ class SessionTable:
         assignments = self._admission.assignments_by_id
         for assignment_id, cached_count in output.cached_counts.items():
             if assignment := assignments.get(assignment_id):
-                self._complete_opening(assignment.session, cached_count)
+                self._record_cached_count(assignment.session, cached_count)
         for assignment_id in output.declined_assignment_ids:
             if assignment := assignments.get(assignment_id):
                 self._complete_opening(assignment.session)
@@ -297,10 +298,19 @@ class SessionTable:
         delivery = self._deliveries[session.tag]
         if channel := delivery.opening_channel:
             delivery.opening_channel = None
-            if cached_count is None:
-                cached_count = self._admission.estimate_cached_tokens(session)
-            self._commits.append_entry(session.complete_opening(cached_count))
+            delivery.awaits_cached_count = cached_count is None
+            self._commits.append_entry(session.complete_opening(cached_count or 0))
             self._queue_reply(channel, session, subscribe=True)
+
+    def _record_cached_count(self, session: Session, cached_count: int) -> None:
+        """Apply the count of a session's first start. Once it is logged, only memory has that."""
+        self._complete_opening(session, cached_count)
+        delivery = self._deliveries[session.tag]
+        if delivery.awaits_cached_count:
+            delivery.awaits_cached_count = False
+            session.cached_token_count = cached_count
+            if cached_count:
+                self._publish_status(session, self._find_pause_reason(session))
 
     def _stop_session(self, session: Session, *, keeps_capacity: bool) -> None:
         if session.state is SessionState.SUBMITTED:
@@ -405,6 +415,7 @@ class SessionTable:
             update = SessionUpdate(
                 channel.number, position, token_ids, *reasons, bytes(logprobs) or None, is_partial
             )
+            update.cached_token_count = session.cached_token_count
             self._channels.send_update(channel, update)
         else:
             fields = session.request, token_ids, session.cached_token_count
@@ -417,7 +428,9 @@ class SessionTable:
         tag = session.tag
         self._deliveries[tag].pause_reason = pause_reason
         position = self._positions[tag]
-        self._channels.publish_status(tag, position, session.finish_reason, pause_reason)
+        self._channels.publish_status(
+            tag, position, session.finish_reason, pause_reason, session.cached_token_count
+        )
 
     def _find_pause_reason(self, session: Session) -> str | None:
         if self._commits.is_stalled:

@@ -91,12 +91,6 @@ class AdmissionController:
         is_queued = session.position == 0 and session not in self.running
         return self._decline_reasons.get(session, QUEUED if is_queued else None)
 
-    def estimate_cached_tokens(self, session: Session) -> int:
-        hashes = hash_prefixes(session, self._block_size)
-        indexes = (group.affinity for group in self._groups.values())
-        block_count = max(index.count_cached_blocks(session.tag, hashes) for index in indexes)
-        return block_count * self._block_size
-
     # Sessions
 
     def submit_session(self, session: Session, *, has_priority: bool) -> None:
