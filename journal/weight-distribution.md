@@ -62,3 +62,15 @@ With three groups on one host, at about 40% stolen time, both copies of a shard 
 exceeded a check's timeout of 120 s; the second time by 3 s. Each worker read 2.1 MB/s of its link's 5 MB/s from the model
 store, while the other groups served every session. The likely cause is that the pacer takes scheduling delays for a
 queue. A larger target delay for weights was not tried: that queue would also delay the coordinator's steps.
+
+## Rings read everything from the store
+
+Fifteen rings had [no route after six minutes](scale-run.md#fifteen-rings). The first guess was a chain whose workers
+download in different orders. In fact there was no chain: a ring's scheduler replaces the coordinator's assignment
+within a second, and its own has no sources. Workers now keep the sources. One cold start each, of four rings of eight
+on separate virtual machines without caps:
+
+| | Sent by the store | From the placement until healthy |
+|---|--:|--:|
+| Before | 13.8 GB | Over 85 s; stopped with two workers still loading |
+| After | 2.6 GB | 22 s |

@@ -66,7 +66,7 @@ class AssignLayers(Message):
     version: int  # Ignored if lower than the last one for this KV pool.
     served: list[int]
     backups: list[int] = msgspec.field(default_factory=list)
-    # By layer, as `LoadBlob.peers`.
+    # By layer, as `LoadBlob.peers`. They apply whatever `version` is, until others replace them.
     blob_sources: dict[int, tuple[str, ...]] = msgspec.field(default_factory=dict)
 
 

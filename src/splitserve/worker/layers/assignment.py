@@ -36,6 +36,7 @@ class LayerSet:
 
     def __init__(self, layout: KvLayout, memory_limit: int) -> None:
         self.assignment = AssignLayers(0, [])
+        self.blob_sources: dict[int, tuple[str, ...]] = {}
         self.definitions: dict[int, LayerDefinition] = {}
         self.hosted: list[int] = []  # In order of priority.
         self.targets: list[int] = []  # The prefix of `hosted` that belongs in memory.
@@ -49,6 +50,8 @@ class LayerSet:
 
     def apply_assignment(self, assignment: AssignLayers) -> bool:
         """Return False if `assignment` is outdated, unchanged or names an unknown layer."""
+        # Only the coordinator names sources, and a ring's scheduler supersedes its assignment.
+        self.blob_sources |= assignment.blob_sources
         hosted = list(dict.fromkeys(assignment.served + assignment.backups))
         if (
             assignment.version < self.assignment.version

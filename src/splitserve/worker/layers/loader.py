@@ -263,4 +263,4 @@ class LayerLoader:
         return [buffer for buffer in buffers if buffer.handle not in self._weights.loaded_handles]
 
     def _get_blob_sources(self, layer: int) -> tuple[str, ...]:
-        return self._layers.assignment.blob_sources.get(layer, ())
+        return self._layers.blob_sources.get(layer, ())
