@@ -183,6 +183,12 @@ class BlockManager:
         self._acquire_blocks(chain)
         self._release_blocks(chain)
 
+    def touch_tag(self, tag: int) -> None:
+        """Make a session's blocks the last to be evicted."""
+        for block in self._blocks_by_tag.get(tag, ()):
+            if block.child_count == 0:
+                self.touch_chain(block)
+
     def compute_keys(
         self, cache_scope: str, chain: list[Block], token_count: int
     ) -> list[KeyedBlock]:
