@@ -113,5 +113,5 @@ takeovers without any worker fault also stalled one or two sessions, for 0.9 to 
 to 252 tokens into their last blocks, which were therefore among the oldest, and the KV pool was full. A recovered block's age is its
 generation, so the sessions that resume first probably evict those blocks. No trace confirms that.
 
-As an experiment, `BlockRecovery.finish_recovery` made the interrupted sessions' chains the most recently used. One
+`BlockRecovery.finish_recovery` now makes the interrupted sessions' chains the most recently used. One
 run of 23 forced takeovers then had a median of 244 ms and a worst gap of 393. It was not alternated, and the host's load varied.

@@ -146,3 +146,14 @@ def test_listing_beyond_the_pool_is_refused():
     [header] = allocate_headers(create_sequence(range(4)))
     with pytest.raises(InvalidMessageError):
         Shadow().list_blocks([replace(header, block=8)])
+
+
+def test_blocks_of_a_running_sequence_are_evicted_after_newer_cached_blocks():
+    shadow, running = Shadow(), create_sequence(range(8))
+    headers = allocate_headers(running)
+    (finished,) = allocate_headers(create_sequence(range(20, 24)), term=2)
+    finished = replace(finished, block=7)
+    shadow.list_blocks([*headers, finished])
+    shadow.recovery.keep_sequence(running)
+    shadow.recovery.finish_recovery()
+    assert [block.header for block in shadow.blocks.list_cached_blocks()] == [*headers, finished]
