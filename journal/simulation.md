@@ -68,3 +68,17 @@ seeds: it searches for one that fails without the safeguard, and then requires t
 | All blocks are free 0.1 s after the last session | A probe step held a block, and a save to disk pins blocks | The count is exact at 0.1 s apart from those blocks, which must be free within 5 s |
 | A late checkpoint yields a wrong token without the header comparison | An earlier seed got stuck first | Restored. The search skips the recovery check, and seeds 2 and 4 yield wrong tokens |
 | A popular document is computed once per group | Seven sessions moved to their preferred lane and repeated 24 rows | Exact again, since [waiters resume after their lane's reports](shared-prefix-waiters.md) |
+
+## What a long run of seeds found
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 4635, 4745 | A spare was evicted every 3 s for ever, also on real machines after `groups drain` | Each group counts its own configuration versions, and the worker kept the higher one of its former group | A new KV pool resets the version. One counter for all groups was rejected: workers read a new scheduler from it |
+| Ring 680 | The scheduler ended with a `KeyError` | A step finished after a new layout had removed a replica of its route | The inventory skips that replica |
+
+With the first fix, seed 4635 reported a wrong token. The simulated worker corrupts the frames that its core should fence,
+and tracked the membership by the same version rule, so it corrupted those of its new peers. It now orders by epoch first.
+
+The test that removes the content digests had relied on 40 random rollbacks, of which 7% find a wrong token (19 of 260). One
+more message per session left it with none. It now uses a script in which the tags repeat while all workers are paused,
+which found one in 11 of 12 seeds. The 40 random rollbacks still run with the digests.

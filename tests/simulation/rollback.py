@@ -87,3 +87,18 @@ def run_log_rollbacks(seed, replication=Replication.STREAM):
     world.engine.run_for(4)
     world.check_recovery()
     return world
+
+
+def run_repeated_tags(seed):
+    """New sessions get the tags of lost ones while every worker is paused with the old KV."""
+    world = World(seed, Replication.STREAM, copy_counts=(1,), group_counts=(1,))
+    world.wait_until_healthy()
+    backup = world.store.create_backup()
+    world.leader.kill()
+    world.start_clients()
+    world.engine.run_for(2)
+    roll_back_log(world, backup)
+    for worker in world.workers:
+        worker.pause_for(1.5)
+    world.engine.run_for(5)
+    world.check_recovery()

@@ -15,7 +15,12 @@ from tests.simulation.client import SimulatedClient
 from tests.simulation.engine import ViolationError
 from tests.simulation.group import SimulatedGroup
 from tests.simulation.model import BLOCK_SIZE, HashDevice, generate_reference
-from tests.simulation.rollback import restart_worker, roll_back_log, run_log_rollbacks
+from tests.simulation.rollback import (
+    restart_worker,
+    roll_back_log,
+    run_log_rollbacks,
+    run_repeated_tags,
+)
 from tests.simulation.world import World
 
 ROLLBACK_SEEDS = range(40)
@@ -49,10 +54,19 @@ def test_tokens_are_correct_after_log_rollbacks_that_repeat_generations(repeated
     run_rollback_seeds()
 
 
+def run_repeated_tag_seeds():
+    for seed in SCRIPTED_SEEDS:
+        run_repeated_tags(seed)
+
+
+def test_tokens_are_correct_after_a_rollback_that_repeats_tags():
+    run_repeated_tag_seeds()
+
+
 def test_rollback_fails_without_content_digests(monkeypatch):
     monkeypatch.setattr(block_manager, "hash_content", lambda *_: b"")
     with pytest.raises(ViolationError, match="P1: a token is wrong"):
-        run_rollback_seeds()
+        run_repeated_tag_seeds()
 
 
 def run_late_checkpoints():

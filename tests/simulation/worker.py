@@ -1,5 +1,7 @@
 """Runs the production worker core on a hash device."""
 
+from operator import attrgetter
+
 from msgspec.structs import replace
 
 from splitserve.protocol.message import pack_records
@@ -116,7 +118,8 @@ class SimulatedWorker(Process):
         if connection is not self.connection:
             return
         known = self._configuration
-        if isinstance(message, Configure) and (not known or message.version > known.version):
+        get_order = attrgetter("epoch", "version")  # Each group counts its own versions.
+        if isinstance(message, Configure) and (not known or get_order(message) > get_order(known)):
             self._configuration = message
         self.dispatch_event(message)
 

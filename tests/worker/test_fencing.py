@@ -89,6 +89,16 @@ def test_older_or_invalid_configuration_is_ignored(network):
     assert worker.run_step(create_step(CHAIN, [1], epoch=2)) is None
 
 
+def test_worker_with_a_new_pool_accepts_a_group_that_counts_from_a_lower_version(network):
+    worker = network.workers[1]
+    previous = worker.core.fencing.configuration
+    worker.attach_pool("an older group")
+    assert worker.get_report().configuration_version == 0
+    worker.send_command(replace(previous, version=previous.version - 1, epoch=2))
+    assert worker.get_report().configuration_version == previous.version - 1 > 0
+    assert worker.run_step(create_step(CHAIN, [1], route=(1, 1), epoch=2)).outputs
+
+
 def test_another_cluster_resets_only_an_unused_worker(network):
     worker = network.workers[0]
     worker.run_step(create_step(CHAIN, [1]))

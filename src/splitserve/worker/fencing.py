@@ -78,8 +78,8 @@ class FencingState:
         self._peers_by_incarnation = {peer.incarnation: peer for peer in self.peers.values()}
 
     def leave_group(self) -> None:
-        """Fence this worker until its next `Configure`."""
-        self.set_configuration(replace(self.configuration, members=[]))
+        """Fence this worker until its next `Configure`, whose version may then be lower."""
+        self.set_configuration(replace(self.configuration, version=0, members=[]))
 
     def find_sender(self, origin: Origin) -> Member | None:
         """Return the peer that sent a frame, or None if either end is fenced."""

@@ -127,7 +127,9 @@ class KvInventory:
             segments = np.frombuffer(b"".join(parts), SEGMENT)
             is_current = self.generations[segments["block"]] == segments["generation"]
             ends = segments["position"] % self.block_size + segments["row_count"]
-            cells = np.array(self._get_rows(route))[:, None], segments["block"]
+            # A step can finish after a change of the layout has removed one of its replicas.
+            rows = self._get_rows(filter(self._rows.__contains__, route))
+            cells = np.array(rows, np.intp)[:, None], segments["block"]
             np.maximum.at(self._lengths, cells, (is_current * ends).astype(np.int16))
 
     def _list_replica_ids(self, worker_id: int) -> list[ReplicaId]:
