@@ -82,3 +82,18 @@ overwritten with zeros instead. An earlier test of zeros had measured only the l
 
 The runs of 8f45e9d had more stolen time, the first far more, so its three earlier runs are the fairer baseline. A few
 other commits also lie between the two candidates. The fault table and the rings' figures predate this change.
+
+## Without faults, at 90f2bf2
+
+200 sessions with full contexts ran for 60 s, on a virtual machine that ran nothing else. All 2.0 million tokens were correct.
+
+| | 8f45e9d | 90f2bf2 |
+|---|---|---|
+| Median tokens/s | 25.1, 25.7, 24.2 | 25.5, 22.6, 25.7 |
+| Longest gap, ms | 76, 82, 80 | 98, 112, 98 |
+| Follow-up's first token at p95, ms | 201, 199, 218 | 196, 236, 193 |
+| CPU time, s | 5,715, 5,821, 5,897 | 5,689, 6,519, 5,906 |
+| The virtual CPUs' wait for the host, s | 9, 9, 3 | 25, 48, 3 |
+
+The median rate is unchanged. **The longest gap is about 20 ms longer in every run,** and a whole run takes 4.5% longer.
+Neither is traced.

@@ -90,3 +90,10 @@ A returning worker fetches the KV that it missed for about 27 layers, over links
 loaded machine, 13.5 s of downtime took 31 s on six workers with 170 full contexts. In the model, 9 s take 9 to
 11 s. **So at full load, redundancy is back within 60 s only after a downtime of 30 to 50 s.** The limit is the
 spare bandwidth of the two neighbours, and going faster would lower the token rate.
+
+## A resumed ring that stayed degraded
+
+**Open.** A ring of seven at afa49d9 was stopped about 1 s after it had recovered from an isolation, on a contended host.
+Started again without load, it reported two workers as `restoring` for 600 s, and again at the next start. The logs were
+lost, and over fifteen other resumptions became healthy. The suspect is the rule that a replica needs 99% of what replicas on
+disk have: nothing can fetch that KV, so a replica that had stored less stays out of sync until those blocks are evicted.

@@ -53,6 +53,10 @@ Means per token, in ms, from windows of 3 s with at most 0.3 stolen cores. The t
 | Waiting for busy devices | 4.6 to 11.3 | 4.1 to 9.3 |
 | Tokens/s | 15.0 to 19.0 | 16.2 to 19.9 |
 
+An alternating comparison on another machine gave no valid figure. The old commit's only finished run had 9.8 tokens/s
+with 6 stolen cores, and the new one had 19.0 with none and 12.6 with 4.9. The old commit's other runs
+[never became healthy](layer-moves.md#a-resumed-ring-that-stayed-degraded).
+
 ## Tried afterwards, and not kept
 
 The run queue alone had 18.9 ± 0.3 rows/s.

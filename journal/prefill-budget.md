@@ -173,7 +173,7 @@ The changes were not merged, because together they fail two fault simulations. T
 ## The token time was the larger error
 
 Traces in virtual time, with those three changes and a jitter of sigma 0.2, showed why gaps remained. **The changes in
-this section are not merged either.** Their figures are from a model only.
+this section are not merged either.** Their figures are from a model only, and the branch `prefill-window-2` has them.
 
 | Finding | Change |
 |---|---|

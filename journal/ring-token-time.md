@@ -125,3 +125,10 @@ must move one after the other before the stray ones fit. The returning worker's 
 In one of two runs, five workers lagged briefly behind that link. The move's target was planned again, and a running load
 was lost, which cost 1.6 s. Keeping the target through a small lag was built and not kept: the lag did not occur in
 its run, so it has no measured gain, and it lets a move wait for a replica without a limit.
+
+With these changes, the faults of the table above gave seven workers a median of 15.2 tokens/s beside other work, and a
+[stall of 4.1 s](layer-moves.md#short-pauses). After that fix, they gave 14.9 and 2.3 s. Every token was correct in both runs.
+**The rate misses its target of 20, and the second run even the lower limit of 15.**
+
+On separate machines, a ring of eight still changed its route 24 times in a minute, after verdicts on one worker's network
+delay ([scale-run.md](scale-run.md#fourth-run)). Whether those were false is unknown.
