@@ -48,7 +48,15 @@ def test_deferred_entries_count_as_queued_and_keep_their_order():
 
 def test_backfill_candidates_are_each_tenants_oldest_smallest_entry():
     entries = [create_entry(*fields) for fields in [("a", 9), ("a", 2), ("a", 2), ("b", 5)]]
-    assert create_queue(entries).list_smallest_entries({"a": 1}) == [entries[3], entries[1]]
+    assert create_queue(entries).list_backfill_candidates({"a": 1}) == [entries[3], entries[1]]
+
+
+def test_backfill_candidates_end_at_the_first_started_answer():
+    fields = [("a", 9), ("a", 3), ("b", 7), ("b", 6), ("b", 1), ("c", 1)]
+    entries = [create_entry(*item) for item in fields]
+    entries[3].session.tokens.append(1)
+    candidates = create_queue(entries).list_backfill_candidates({"b": 1, "c": 2})
+    assert candidates == [entries[1], entries[3]]
 
 
 def test_backfill_in_a_group_is_limited_to_the_size_of_the_head():

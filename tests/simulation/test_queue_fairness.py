@@ -14,6 +14,7 @@ from splitserve.protocol.session import (
     Unsubscribe,
     hash_request,
 )
+from splitserve.sessions.admission.controller import QUEUED
 from splitserve.tensor.sampling import SamplingParams
 from tests.simulation.harness import RecordingGateway, create_world
 from tests.simulation.model import VOCAB_SIZE
@@ -88,3 +89,34 @@ def test_small_request_overtakes_one_that_does_not_fit():
         open_session(world, gateway, channel, tenant, 1)
     world.engine.run_for(2)
     assert gateway.token_times.keys() == {*range(6), 7, 8, 9}
+
+
+def queue_resumed_answer():
+    """Return a world with 6 free blocks, in which the answer on channel 10 waits for 16."""
+    world, gateway = start_slow_cluster()
+    open_session(world, gateway, 0, "a", 120)
+    world.wait_until(lambda: gateway.token_times, "no token")
+    gateway.send_command(Unsubscribe(0))
+    world.engine.run_for(1)  # Its reservation expires.
+    for channel, tenant in enumerate("bbbccc", 1):
+        open_session(world, gateway, channel, tenant, 112)
+    gateway.send_command(GetSession(10, "0", "a", subscribe=True))
+    world.engine.run_for(0.1)
+    return world, gateway
+
+
+def test_resumed_answer_is_told_that_it_is_queued():
+    _, gateway = queue_resumed_answer()
+    assert gateway.replies[10].token_ids
+    assert gateway.replies[10].pause_reason == QUEUED
+
+
+def test_small_request_does_not_overtake_a_resumed_answer():
+    world, gateway = queue_resumed_answer()
+    for channel, tenant in enumerate("ab", 11):
+        open_session(world, gateway, channel, tenant, 16)  # 3 blocks.
+    world.engine.run_for(0.5)
+    assert not gateway.token_times.keys() & {10, 11, 12}
+    gateway.send_command(Unsubscribe(1))
+    world.engine.run_for(1.5)
+    assert 10 in gateway.token_times

@@ -88,7 +88,8 @@ class AdmissionController:
 
     def describe_wait(self, session: Session) -> str | None:
         """Return why `session` waits for capacity. A takeover alone is no such reason."""
-        is_queued = session.position == 0 and session not in self.running
+        is_interrupted = session.position > 0 and self._queue.has_priority(session)
+        is_queued = session not in self.running and not is_interrupted
         return self._decline_reasons.get(session, QUEUED if is_queued else None)
 
     # Sessions
@@ -223,7 +224,7 @@ class AdmissionController:
 
     def _backfill_session(self, head: QueueEntry) -> bool:
         """Assign one session that fits although `head` does not. Return False if there is none."""
-        for entry in self._queue.list_smallest_entries(self._running_counts):
+        for entry in self._queue.list_backfill_candidates(self._running_counts):
             groups = [
                 group
                 for group in self._groups.values()

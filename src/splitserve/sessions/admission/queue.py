@@ -3,7 +3,6 @@
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
-from operator import attrgetter
 
 from splitserve.sessions.session import Session
 
@@ -34,6 +33,9 @@ class AdmissionQueue:
 
     def count_tenant_entries(self, tenant: str) -> int:
         return self._tenant_counts[tenant]
+
+    def has_priority(self, session: Session) -> bool:
+        return session in self._entries and self._entries[session].has_priority
 
     def add_entry(self, entry: QueueEntry, *, at_front: bool) -> None:
         self._entries[entry.session] = entry
@@ -67,10 +69,21 @@ class AdmissionQueue:
         heads = (next(iter(queue)) for queue in self._queues.values())
         return min(heads, key=lambda entry: _rank_entry(entry, running_counts), default=None)
 
-    def list_smallest_entries(self, running_counts: Mapping[str, int]) -> list[QueueEntry]:
-        """Return each tenant's entry with the fewest blocks, in the order of `get_head`."""
-        entries = (min(queue, key=attrgetter("block_count")) for queue in self._queues.values())
-        return sorted(entries, key=lambda entry: _rank_entry(entry, running_counts))
+    def list_backfill_candidates(self, running_counts: Mapping[str, int]) -> list[QueueEntry]:
+        """Return each tenant's entry with the fewest blocks, in the order of `get_head`.
+
+        The entries behind a started answer are omitted, because its user sees its wait as a stall.
+        """
+        candidates = []
+        heads = (next(iter(queue)) for queue in self._queues.values())
+        for head in sorted(heads, key=lambda entry: _rank_entry(entry, running_counts)):
+            candidates.append(head)
+            for entry in self._queues[_get_queue_key(head)]:
+                if entry.block_count < candidates[-1].block_count:
+                    candidates[-1] = entry
+                if entry.session.position:
+                    return candidates
+        return candidates
 
     def _link_entry(self, entry: QueueEntry, *, at_front: bool) -> None:
         queue = self._queues.setdefault(_get_queue_key(entry), OrderedDict())
