@@ -16,6 +16,7 @@ from splitserve.protocol.session import (
     SessionUpdates,
     hash_request,
 )
+from splitserve.sessions.admission.controller import QUEUED
 from splitserve.tensor.sampling import SamplingParams
 from tests.simulation.engine import Process, check_promise
 from tests.simulation.model import VOCAB_SIZE, compute_logprobs, generate_reference
@@ -54,6 +55,8 @@ class SimulatedClient(Process):
         self._received, self._expected = [], []
         self._token_at = None
         self._is_paused = False
+        self._resumed_position = None  # Of the first reply after its own disconnection.
+        self._has_disconnected = self._is_queued = False
         self.call_later(self._rng.uniform(0, 0.3), self.start_turn)
 
     @property
@@ -93,6 +96,8 @@ class SimulatedClient(Process):
                     self._known_digest = hash_request(item.request)
                 known_count, self._answered_channel = len(self._received), item.channel
                 check_promise(item.token_ids[:known_count] == self._received, "P2: lost tokens")
+                if self._has_disconnected:
+                    self._has_disconnected, self._resumed_position = False, len(item.token_ids)
                 self._accept_tokens(item.token_ids[known_count:], len(item.token_ids), item)
             else:
                 self._accept_tokens(item.token_ids, item.position, item)
@@ -117,6 +122,7 @@ class SimulatedClient(Process):
 
     def _close_channel(self):
         self._channel = self._build_command = self._token_at = self._known_digest = None
+        self._resumed_position, self._is_queued = None, False
 
     def start_turn(self):
         rng = self._rng
@@ -161,6 +167,7 @@ class SimulatedClient(Process):
         check_promise(self._received == self._expected[:position], "P1: a token is wrong")
         if self._command_type is not FinishSession:  # Only a subscription gets log probabilities.
             self._check_logprobs(token_ids, position, status.logprobs or b"")
+        self._exclude_queue_time(position, status)
         if token_ids:
             gap_s = self.engine.now - (self._token_at or self.engine.now)
             check_promise(gap_s < PROMISED_STALL_S or self._is_paused, "P5: a silent stall")
@@ -175,6 +182,15 @@ class SimulatedClient(Process):
             self._end_turn()
         elif self._command_type in (OpenSession, GetSession):
             self._interrupt_randomly()
+
+    def _exclude_queue_time(self, position, status):
+        """A client that disconnects releases its KV blocks, so it may be queued like a new one.
+
+        Only that wait is no stall, and only while the stream reports it.
+        """
+        if self._is_queued and self._token_at:
+            self._token_at = self.engine.now
+        self._is_queued = position == self._resumed_position and status.pause_reason == QUEUED
 
     def _check_logprobs(self, token_ids, position, logprobs):
         first_row = len(self.request.prompt) // 4 - 1 + position - len(token_ids)
@@ -192,5 +208,6 @@ class SimulatedClient(Process):
             self._send_session_command(DeleteSession)
         elif action == "disconnect":
             self._close_channel()
+            self._has_disconnected = True
             self._send_event(GatewayDisconnected(self._index))
             self.call_later(self._rng.uniform(0, 1.5), self._send_session_command, GetSession, True)
