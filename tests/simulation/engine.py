@@ -26,9 +26,12 @@ class Engine:
     def run_for(self, duration_s):
         end = self.now + duration_s
         while self._events and self._events[0][0] <= end:
-            self.now, _, callback, arguments = heapq.heappop(self._events)
-            callback(*arguments)
+            self.run_next_event()
         self.now = end
+
+    def run_next_event(self):
+        self.now, _, callback, arguments = heapq.heappop(self._events)
+        callback(*arguments)
 
 
 class Process:
