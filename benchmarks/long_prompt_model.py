@@ -8,16 +8,20 @@ import itertools
 import logging
 
 from benchmarks.harness import print_table
-from tests.simulation.long_prompt import DEVICES, start_decoding
+from tests.simulation.long_prompt import DEVICES, JitteryStepTime, set_step_time, start_decoding
 
 
 def run_model(options, session_count, share):
-    _, users, token_rate = start_decoding(
+    world, users, token_rate = start_decoding(
         options.device, session_count, options.seed, min_decode_share=share
     )
+    if options.jitter:
+        set_step_time(world, JitteryStepTime(world, options.jitter))
+        world.engine.run_for(3)
+        token_rate = users.measure_load(8).mean_rate
     figures = users.measure_prompt(options.length, token_rate)
     return {
-        "Device": options.device,
+        "Device": "shared host" if options.jitter else options.device,
         "Sessions": session_count,
         "Setting": share,
         "Tokens/s before": token_rate,
@@ -33,6 +37,7 @@ def main():
     parser.add_argument("--sessions", type=int, nargs="+", default=[1, 8])
     parser.add_argument("--shares", type=float, nargs="+", default=[0, 0.5])
     parser.add_argument("--length", type=int, default=5000, help="prompt tokens")
+    parser.add_argument("--jitter", type=float, help="models a shared host with this sigma")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     logging.disable()

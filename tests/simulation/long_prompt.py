@@ -1,6 +1,7 @@
 """One long prompt among decoding sessions, in virtual time, on devices of different speeds."""
 
 from array import array
+from collections import defaultdict
 from dataclasses import dataclass
 from functools import partial
 
@@ -58,14 +59,36 @@ class PromptUsers(Users):
 
 @dataclass(frozen=True)
 class SharedBusStepTime:
-    """CPUs of one host. A step of few rows is bound by the memory bus, which four workers fill."""
+    """CPUs of one host. A step of few rows is bound by the memory bus."""
 
     world: RoverlakeWorld
+    saturating_worker_count: float = 4
 
     def compute_duration(self, layer_count, positions):
         now = self.world.engine.now
         busy_count = 1 + sum(worker.busy_until > now for worker in self.world.workers)
-        return layer_count * 1e-4 * max(5 * max(busy_count / 4, 1), len(positions))
+        slowdown = max(busy_count / self.saturating_worker_count, 1)
+        return layer_count * 1e-4 * max(5 * slowdown, len(positions))
+
+
+class JitteryStepTime:
+    """CPUs of a shared host, whose speed varies per step and per half second.
+
+    As with SmolLM2-1.7B, a stage takes about 25 ms for up to five rows.
+    """
+
+    def __init__(self, world, sigma):
+        self._world, self._sigma = world, sigma
+        self._host_factors = defaultdict(self._draw_factor)
+
+    def compute_duration(self, layer_count, positions):
+        factor = self._host_factors[int(2 * self._world.engine.now)] * self._draw_factor()
+        return (
+            3.5 * factor * SharedBusStepTime(self._world).compute_duration(layer_count, positions)
+        )
+
+    def _draw_factor(self):
+        return self._world.rng.lognormvariate(0, self._sigma)
 
 
 def set_step_time(world, step_time):

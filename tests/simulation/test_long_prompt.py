@@ -3,7 +3,13 @@
 import pytest
 
 from splitserve.worker.execution.step_time import StepTime
-from tests.simulation.long_prompt import DEVICES, SharedBusStepTime, set_step_time, start_decoding
+from tests.simulation.long_prompt import (
+    DEVICES,
+    JitteryStepTime,
+    SharedBusStepTime,
+    set_step_time,
+    start_decoding,
+)
 
 
 def measure_prompt(device, session_count, prompt_length, **settings):
@@ -45,6 +51,25 @@ def test_small_window_is_not_spread_over_steps_that_share_a_memory_bus():
     figures = users.measure_prompt(500, users.measure_load(1).mean_rate)
     assert figures.first_token_s < 4  # With one row per step, it takes 12.6 s.
     assert figures.rate_share >= 0.5
+
+
+def test_gaps_stay_below_three_token_times_on_a_host_with_jitter():
+    world, users, _ = start_decoding("cpu", 4, seed=2)
+    set_step_time(world, JitteryStepTime(world, sigma=0.15))
+    world.engine.run_for(3)
+    figures = users.measure_prompt(1000, users.measure_load(8).mean_rate)
+    assert figures.rate_share >= 0.5
+    assert figures.max_gap <= 3
+
+
+def test_shrinking_window_uses_fewer_steps_if_rows_are_cheap():
+    world, users, _ = start_decoding("cpu", 2)
+    set_step_time(world, SharedBusStepTime(world, saturating_worker_count=2))
+    world.engine.run_for(1)
+    figures = users.measure_prompt(500, users.measure_load(1).mean_rate)
+    assert figures.first_token_s < 6  # In four steps of one row, it takes 12.6 s.
+    assert figures.rate_share >= 0.5
+    assert figures.max_gap <= 3
 
 
 @pytest.mark.parametrize(

@@ -111,6 +111,9 @@ class SchedulerCore:
         self._output_policy = (
             Verifier(topology.replication_factor) if policy.verifies_outputs else OutputPolicy()
         )
+        self._budget = StepBudget(
+            clock, self.steps, topology.stage_count, settings.min_decode_share
+        )
         self._scheduler = Scheduler(
             clock,
             self.assignments,
@@ -120,7 +123,7 @@ class SchedulerCore:
             self.cursors,
             self.steps,
             self._depth,
-            StepBudget(clock, self.steps, topology.stage_count, settings.min_decode_share),
+            self._budget,
             builder,
             self._output_policy,
             start.vocab_size,
@@ -477,6 +480,7 @@ class SchedulerCore:
         self.degradation.record_report(worker_id, report, round_trip_s)
         lost_steps = self.detector.handle_report(worker_id, report)
         self._depth.record_report(worker_id, report)
+        self._budget.record_report(report)
         self._progress.record_report(report)
         self.workers.record_report(worker_id, report, self._clock.now)
         if report.headers is not None:

@@ -4,8 +4,10 @@ import math
 from collections.abc import Collection
 
 from splitserve.clock import Clock
+from splitserve.protocol.worker.reports import Report
 from splitserve.scheduler.batching.pipeline import MAX_STEP_ROWS, Chunk, Pipeline
 from splitserve.scheduler.batching.prefill_window import INITIAL_SIZE, PrefillWindow
+from splitserve.scheduler.batching.row_cost import MAX_ROW_COUNT, RowCostEstimate
 from splitserve.scheduler.steps import ScheduledStep, StepState, StepTable
 
 # Upper bounds, which fast devices reach. A larger step delays the detection of a failure.
@@ -13,8 +15,9 @@ MAX_MIXED_STEP_ROWS = 32
 MAX_PREFILL_STEP_ROWS = 64  # While no sequence decodes.
 MIN_DRAIN_BACKLOG = 4  # In windows.
 TARGET_FRACTION = 0.8  # Of the permitted extra time. The rest absorbs a window's oscillation.
+MAX_GAP_FACTOR = 1.5  # The longest gap between tokens, relative to the permitted mean.
 EXTRA_STEP_FRACTION = 0.5  # Of the target excess, for the fixed cost of steps without decode rows.
-# A window fills this many steps per stage to this many rows each, before it uses more steps.
+# Costly rows are spread over this many steps per stage. More steps need this many rows each.
 MIN_STEPS_PER_STAGE = 2 / 3
 MIN_ROWS_PER_STEP = 4
 
@@ -27,15 +30,17 @@ class StepBudget:
         self._stage_count = stage_count
         self._min_share = min_share
         self._target_excess = TARGET_FRACTION * (1 / min_share - 1) if min_share else math.inf
+        self._max_gap = MAX_GAP_FACTOR / min_share if min_share else math.inf
         self._windows: dict[Pipeline, PrefillWindow] = {}
         self._latest_size = float(INITIAL_SIZE)  # New routes start with it.
         self._is_decoding = False
+        self._row_cost = RowCostEstimate()
 
     def set_pipelines(self, pipelines: Collection[Pipeline]) -> None:
         self._is_decoding = any(pipeline.decode_count for pipeline in pipelines)
         self._windows = {
             pipeline: self._windows.get(pipeline)
-            or PrefillWindow(self._clock, self._latest_size, self._target_excess)
+            or PrefillWindow(self._clock, self._latest_size, self._target_excess, self._max_gap)
             for pipeline in pipelines
         }
 
@@ -51,8 +56,19 @@ class StepBudget:
         return pipeline.take_batch(MAX_MIXED_STEP_ROWS, max_prompt_rows)
 
     def count_prefill_rows(self, pipeline: Pipeline) -> int:
-        """Return the prefill rows in flight on the routes that share a worker with `pipeline`."""
-        return sum(map(self._count_route_rows, self._list_overlapping(pipeline)))
+        """Return the prefill rows in flight on the routes that share a worker with `pipeline`.
+
+        Rows on a route that its sequences have left count too, because they still delay a step.
+        """
+        worker_ids = set(pipeline.worker_ids)
+        return sum(
+            self._count_route_rows(other)
+            for other in self._windows
+            if not worker_ids.isdisjoint(other.worker_ids)
+        )
+
+    def record_report(self, report: Report) -> None:
+        self._row_cost.record_report(report)
 
     def record_result(self, step: ScheduledStep) -> None:
         pipeline = step.chunks[0].cursor.pipeline  # Decode rows come first.
@@ -61,7 +77,11 @@ class StepBudget:
             return
         load = self._get_load(pipeline)
         window = self._windows[pipeline]
-        window.record_decode_step(step.sent_at, load, step.concurrent_prefill_rows)
+        if step.concurrent_prefill_rows:
+            window.record_loaded_step(step.sent_at, load, step.concurrent_prefill_rows)
+        else:
+            is_disturbed = any(map(self._has_long_backlog, self._windows))
+            window.record_idle_step(step.sent_at, load, is_disturbed=is_disturbed)
         self._latest_size = window.confirmed_size
 
     def _list_overlapping(self, pipeline: Pipeline) -> list[Pipeline]:
@@ -72,6 +92,9 @@ class StepBudget:
             for other in self._windows
             if other.cursor_count and not worker_ids.isdisjoint(other.worker_ids)
         ]
+
+    def _has_long_backlog(self, pipeline: Pipeline) -> bool:
+        return pipeline.count_prefill_backlog() > MIN_DRAIN_BACKLOG * self._windows[pipeline].size
 
     def _list_route_steps(self, pipeline: Pipeline) -> list[ScheduledStep]:
         steps = self._steps.get_route_steps(pipeline.route)
@@ -88,8 +111,19 @@ class StepBudget:
         a device's fixed cost. Steps of one row would spend the whole target excess on that cost.
         """
         max_count = self._get_load(decoding) * (1 + EXTRA_STEP_FRACTION * self._target_excess)
-        min_count = max(decoding.decode_count, math.ceil(MIN_STEPS_PER_STAGE * self._stage_count))
-        return int(min(max(self._windows[decoding].size / MIN_ROWS_PER_STEP, min_count), max_count))
+        size, cheap_row_count = self._windows[decoding].size, self._count_cheap_rows()
+        spread_count = min(
+            size / min(cheap_row_count, MIN_ROWS_PER_STEP),
+            math.ceil(MIN_STEPS_PER_STAGE * self._stage_count),
+        )
+        full_count = size / max(cheap_row_count, MIN_ROWS_PER_STEP)
+        return int(min(max(full_count, spread_count, decoding.decode_count), max_count))
+
+    def _count_cheap_rows(self) -> float:
+        """Return the rows per step up to which larger steps cost less than more steps."""
+        excess = (1 - EXTRA_STEP_FRACTION) * self._target_excess
+        row_cost = self._row_cost.relative_cost
+        return MAX_ROW_COUNT if row_cost * MAX_ROW_COUNT <= excess else max(excess / row_cost, 1)
 
     def _get_load(self, pipeline: Pipeline) -> int:
         # Up to one sequence per stage, none waits for another.

@@ -6,6 +6,7 @@ the target. See journal/prefill-budget.md.
 """
 
 import math
+import statistics
 from typing import NamedTuple
 
 from splitserve.clock import Clock
@@ -16,6 +17,7 @@ MIN_SIZE = 4  # Beside a few sequences, no size meets the target, and prompts mu
 ASSUMED_ROW_COST = 2.5  # Of a prompt row until it is measured, in decode rows.
 MIN_TOKEN_TIME_RATIO = 0.75
 MAX_RESIZE_FACTOR = 2  # Per round trip, in either direction.
+SMOOTHING_GAIN = 0.125  # Per round trip.
 REMEASUREMENT_ROUNDS = 32
 MAX_DRAIN_ROUNDS = 3
 
@@ -27,13 +29,16 @@ class _Sample(NamedTuple):
 
 
 class PrefillWindow:
-    def __init__(self, clock: Clock, size: float, target_excess: float) -> None:
+    def __init__(self, clock: Clock, size: float, target_excess: float, max_gap: float) -> None:
+        """`max_gap` is the longest permitted gap between two tokens, in token times."""
         self.size = size
         self.confirmed_size = size  # Without the growth that an extrapolated token time allowed.
         self._clock = clock
-        self._target_excess = target_excess
+        self._max_target_excess = target_excess
+        self._max_gap = max_gap
         self._sized_for_s = 0.0  # The token time when `size` last grew.
         self._was_over_target = False
+        self._mean_excess = self._mean_row_count = 0.0  # Moving averages, used only as a ratio.
         self._token_time = TokenTimeEstimate()
         self._samples: list[_Sample] = []  # Of this round trip.
         self._round_started_at = -math.inf
@@ -45,15 +50,32 @@ class PrefillWindow:
         """Whether prompts must wait, so that the token time can be measured again."""
         return self._clock.now < self._drain_ends_at
 
-    def record_decode_step(self, sent_at: float, load: int, prefill_row_count: int) -> None:
-        """Record a finished step that was created with `prefill_row_count` rows in flight."""
-        now = self._clock.now
+    @property
+    def _target_excess(self) -> float:
+        """It leaves room for the route's jitter below `max_gap`."""
+        excess = self._max_gap / self._token_time.peak_factor - 1
+        return min(max(excess, self._max_target_excess / 2), self._max_target_excess)
+
+    def record_idle_step(self, sent_at: float, load: int, *, is_disturbed: bool) -> None:
+        """Record a decode step that was created without prefill rows on its workers.
+
+        `is_disturbed` means that the group reads a long prompt. Its workers may share a memory bus
+        with this route's, so the step raises the token time only if the window has drained for it.
+        """
+        now, token_time = self._clock.now, self._token_time
         latency_s = now - sent_at
-        if not prefill_row_count:
-            self._token_time.add_sample(now, latency_s, load)
-            self._shrink_to_token_time(load)
-            self._stale_round_count, self._drain_ends_at = 0, -math.inf
+        is_slow = token_time.predict_duration(load) < latency_s
+        if is_disturbed and is_slow and not self.is_draining:
             return
+        token_time.add_sample(now, latency_s, load)
+        self._shrink_to_token_time(load)
+        self._stale_round_count = 0
+        if not token_time.has_outliers:
+            self._drain_ends_at = -math.inf
+
+    def record_loaded_step(self, sent_at: float, load: int, prefill_row_count: int) -> None:
+        """Record a decode step that was created with `prefill_row_count` rows in flight."""
+        latency_s = self._clock.now - sent_at
         if expected_s := self._token_time.predict_duration(load):
             self._samples.append(_Sample(latency_s / expected_s - 1, prefill_row_count, expected_s))
         if sent_at >= self._round_started_at:
@@ -74,17 +96,30 @@ class PrefillWindow:
     def _resize_window(self, sample: _Sample, load: int) -> None:
         excess, row_count, token_time_s = sample
         target = self._target_excess
+        self._mean_excess += SMOOTHING_GAIN * (excess - self._mean_excess)
+        self._mean_row_count += SMOOTHING_GAIN * (row_count - self._mean_row_count)
         estimate = row_count * target / max(excess, target / MAX_RESIZE_FACTOR)
+        if excess < target:
+            # The first rows use idle stages or a step's fixed cost, so further ones may cost more.
+            slowdown = max(1 + excess, 1 / MAX_RESIZE_FACTOR)  # After a pause, a latency can be 0.
+            estimate = min(estimate, max(self.size, row_count) * (1 + target) / slowdown)
+        # A round trip may have one sample, so the size changes only as far as the averages agree.
+        size = statistics.median((self.size, estimate, self._estimate_size_from_averages()))
         # One slow round trip with few prefill rows is more likely jitter.
         is_significant = self._was_over_target or MAX_RESIZE_FACTOR * row_count >= self.size
         self._was_over_target = excess > target
-        if estimate > self.size:
-            self.size, self._sized_for_s = estimate, token_time_s
+        if size > self.size:
+            self.size, self._sized_for_s = size, token_time_s
         elif excess > target and is_significant:
-            self.size = max(estimate, min(self.size / MAX_RESIZE_FACTOR, row_count), MIN_SIZE)
+            self.size = max(size, min(self.size / MAX_RESIZE_FACTOR, row_count), MIN_SIZE)
         if not self._token_time.is_extrapolated(load):
             self.confirmed_size = max(self.confirmed_size, estimate)
         self.confirmed_size = min(self.confirmed_size, self.size)
+
+    def _estimate_size_from_averages(self) -> float:
+        if self._mean_excess <= 0:
+            return math.inf
+        return self._mean_row_count * self._target_excess / self._mean_excess
 
     def _shrink_to_token_time(self, load: int) -> None:
         """Limit the window to what the current token time allows.
