@@ -104,7 +104,7 @@ def test_follow_up_is_recomputed_if_the_repair_makes_no_progress(
     world, gateway, turns, monkeypatch
 ):
     replace_disks(world, [0])
-    monkeypatch.setattr(world.list_groups()[0]._repair, "scan_replicas", list)
+    monkeypatch.setattr(world.list_groups()[0]._repair, "scan_replicas", lambda **_: [])
     started_at = world.engine.now
     assert measure_follow_up(world, gateway, turns[0])[1] == 0
     assert world.engine.now - started_at < TRANSFER_TIMEOUT_S + 1

@@ -94,14 +94,15 @@ class SimulatedWorker(Process):
         for layer in range(layout.layer_count):
             self.core.layers.define_layer(layer, LayerDefinition(graph=str(layer)))
 
-    def save_blocks(self):
-        """Return the full pages, as a block store has them."""
+    def save_blocks(self, lost_blocks=()):
+        """Return the full pages, as a block store has them, except those of `lost_blocks`."""
         cache = self.core.replica.cache
         ranges_by_layer = {
             range(layer, layer + 1): [
                 (block, header.generation, 0, BLOCK_SIZE)
                 for block, header in cache.table.headers.items()
                 if cache.table.pages.valid_lengths[layer, block] == BLOCK_SIZE
+                and block not in lost_blocks
             ]
             for layer in cache.table.hosted_layers
         }

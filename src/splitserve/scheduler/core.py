@@ -222,7 +222,8 @@ class SchedulerCore:
             self._try_finish_recovery()
         if is_scan_due:
             self.cursors.resume_waiters()
-            self._effects += self._repair.scan_replicas()
+            is_route_settled = bool(self.routing.shared_route) and not self.routing.is_moving
+            self._effects += self._repair.scan_replicas(is_route_settled=is_route_settled)
             self._update_degradations()
         if router := self.routing.handle_tick(
             self.cursors.list_active_routes, has_new_lag=is_scan_due

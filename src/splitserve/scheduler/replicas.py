@@ -200,6 +200,14 @@ class ReplicaTable:
                     alternatives.setdefault(replica.worker_id, set()).update(ready_ids)
         return {worker_id: sorted(ids - {worker_id}) for worker_id, ids in alternatives.items()}
 
+    def has_pending_fetches(self) -> bool:
+        """Return whether a live replica is out of sync for weights or KV that it can fetch."""
+        return any(
+            not (r.has_weights and (r.is_in_sync or r.lag_tokens <= CAUGHT_UP_LAG_TOKENS))
+            and not self.is_down(r)
+            for r in self.list_replicas()
+        )
+
     def find_restoring_ids(self) -> set[int]:
         """Return the live workers that fetch weights or KV."""
         incomplete = (r for r in self.list_replicas() if not (r.has_weights and r.is_in_sync))

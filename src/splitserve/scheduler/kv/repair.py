@@ -88,28 +88,35 @@ class KvRepair:
         self._cursors = cursors
         self._catch_ups = [ShardCatchUp(inventory) for _ in layer_ranges]
         self._layer_ranges = layer_ranges
+        self._was_settled = False  # At the last scan, with no restoration that could change that.
 
-    def scan_replicas(self) -> list[SendToWorker]:
-        """Record each replica's lag, and return the `FetchBlocks` for those that have any."""
+    def scan_replicas(self, *, is_route_settled: bool) -> list[SendToWorker]:
+        """Record each replica's lag, and return the `FetchBlocks` for those that have any.
+
+        KV that only a replica on disk has cannot be fetched, so it is no lag. A replica that lacks
+        it stays out of sync, which makes a ring's route prefer the one on disk. If the route
+        settles without that one, nothing will load its KV, and the others stop waiting for it.
+        """
         if self._policy.repairs_kv:  # Otherwise the targets stay 0, and no replica lags.
             self._update_targets()
         list_blocks = cache(self._list_blocks_by_priority)
         fetches = []
+        awaits_stored_kv = not (is_route_settled and self._was_settled)
         for worker_id in filter(self._replicas.has_inventory, self._replicas.list_worker_ids()):
             replicas = self._replicas.list_hosted_replicas(worker_id)
-            self._record_lag(replicas)
+            self._record_lag(replicas, awaits_stored_kv=awaits_stored_kv)
             lagging = [r for r in replicas if r.lag_tokens and not self._replicas.is_down(r)]
             for fetch in self._plan_fetches(lagging, list_blocks):
                 fetches.append(SendToWorker(worker_id, fetch))
+        self._was_settled = is_route_settled and not self._replicas.has_pending_fetches()
         return fetches
 
-    def _record_lag(self, replicas: list[Replica]) -> None:
+    def _record_lag(self, replicas: list[Replica], *, awaits_stored_kv: bool) -> None:
         was_in_sync = all(replica.is_in_sync for replica in replicas)
         for replica in replicas:
-            # KV that only a replica on disk has cannot be fetched, so it is no lag.
             has_most_kv = (
                 replica.is_in_sync
-                or not self._policy.repairs_kv
+                or not (awaits_stored_kv and self._policy.repairs_kv)
                 or all(
                     other.is_loaded for other in self._replicas.list_live_replicas(replica.shard)
                 )
