@@ -1,7 +1,8 @@
 import pytest
 
 from tests.simulation import scenarios
-from tests.simulation.harness import measure_token_rate
+from tests.simulation.client import PROMISED_STALL_S
+from tests.simulation.harness import measure_token_rate, start_session
 from tests.simulation.ring import LAYER_LOAD_S, RingWorld, run_seed
 
 SEED_COUNT = 40
@@ -207,3 +208,14 @@ def test_worker_with_less_memory_rejoins_under_load():
     wait_for_route(world, [0, 1, 2, 4])
     assert measure_token_rate(world, 3) > 0
     assert count_refusals(world) == 0
+
+
+def test_device_that_hangs_in_a_prefill_step_is_replaced_within_the_stall_limit():
+    world = RingWorld(seed=1, worker_count=4, spare_count=0, extra_layers=0, scale=8)
+    gateway, _ = start_session(world)
+    world.engine.run_for(3)  # Its steps have one row each.
+    hung_at = world.engine.now
+    scenarios.hang_device(world, world.workers[1], 100)
+    gateway.open_session(1)
+    world.wait_until(lambda: 1 in gateway.token_times, "the prompt is stuck")
+    assert gateway.token_times[1] - hung_at < PROMISED_STALL_S / 4

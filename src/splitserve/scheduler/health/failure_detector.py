@@ -234,8 +234,10 @@ class FailureDetector:
                 has_slow_step = True
             worker.failure_backoff_s = 0.0
             worker.step_time.add_sample(step.duration_us / 1e6, step.row_count)
-        hung_after_s = HUNG_DEVICE_FACTOR * worker.step_time.predict_duration(
-            report.running_row_count
+        # The prediction for a larger step already has a margin: it multiplies the fixed cost too.
+        hung_after_s = max(
+            HUNG_DEVICE_FACTOR * worker.step_time.duration_s,
+            SLOW_DEVICE_FACTOR * worker.step_time.predict_duration(report.running_row_count),
         )
         hang_evidence = classify_delay(
             report.running_us / 1e6 - hung_after_s, self._margin_s, self._timeouts
