@@ -91,7 +91,9 @@ class SchedulerCore:
         self.detector = FailureDetector(clock, self.steps, self._effects, settings.fixed_deadline_s)
         latencies = LatencyTable(clock, placement)
         # Mirrored routes must stay apart, and their first result already wins.
-        self.degradation = DegradationMonitor(clock, latencies, can_avoid=not policy.is_mirrored)
+        self.degradation = DegradationMonitor(
+            clock, latencies, can_avoid=not policy.is_mirrored, is_ring=topology.ring is not None
+        )
         self.replicas = ReplicaTable(placement, inventory, self.detector, self.degradation)
         self.kv = KvManager(start, generation_offset, recovery, self.workers, self.replicas)
         self.assignments = AssignmentTable(clock, topology.group_count)

@@ -11,6 +11,7 @@ MIN_LOAD_RATIO = 0.7  # At a lower load, the alternative has more room than when
 # A burst of prompts can distort a measurement, so each improbable choice is tried again.
 RETRY_WINDOW_COUNT = 40
 SEVERE_RETRY_WINDOW_COUNT = 10
+MAX_RETRY_FACTOR = 32  # Both intervals double with each retry, which in a ring moves layers twice.
 
 
 class AvoidancePolicy:
@@ -27,6 +28,7 @@ class AvoidancePolicy:
         self._switched_at = -math.inf
         self._other_latency_s = math.inf  # Of the choice that is not in effect.
         self._sequence_count = 0  # When that was measured.
+        self._retry_factor = 1
 
     def record_latency(self, route: WorkerRoute, latency_s: float) -> None:
         self._windows.add_sample(route, self._clock.now, latency_s)
@@ -47,7 +49,7 @@ class AvoidancePolicy:
             self._switch_choice(best_alternative_s, is_avoiding=False)
 
     def stop_avoiding(self) -> None:
-        self.is_avoiding = False
+        self.is_avoiding, self._retry_factor = False, 1
 
     def restart_trial(self) -> None:
         self._switched_at = self._clock.now
@@ -59,11 +61,14 @@ class AvoidancePolicy:
         if not self.route_latencies_s or elapsed_s < trial_s:
             return
         latency_s = max(self.route_latencies_s.values())
+        window_count = elapsed_s / (self._retry_factor * window_s)
         if self.is_avoiding:
-            is_outdated = not is_severe and elapsed_s > RETRY_WINDOW_COUNT * window_s
+            is_retry_due = is_outdated = not is_severe and window_count > RETRY_WINDOW_COUNT
         else:
-            is_retry_due = is_severe and elapsed_s > SEVERE_RETRY_WINDOW_COUNT * window_s
+            is_retry_due = is_severe and window_count > SEVERE_RETRY_WINDOW_COUNT
             is_outdated = is_retry_due or sequence_count < MIN_LOAD_RATIO * self._sequence_count
+        if is_retry_due:
+            self._retry_factor = min(2 * self._retry_factor, MAX_RETRY_FACTOR)
         if is_outdated or latency_s > SWITCH_RATIO * self._other_latency_s:
             self._sequence_count = sequence_count
             self._switch_choice(latency_s, is_avoiding=not self.is_avoiding)

@@ -16,6 +16,7 @@ from splitserve.protocol.worker.reports import Report
 from splitserve.scheduler.health.avoidance import AvoidancePolicy
 from splitserve.scheduler.health.failure_detector import Link
 from splitserve.scheduler.health.latency import Excess, LatencyTable
+from splitserve.scheduler.health.move_backoff import MoveBackoff
 from splitserve.scheduler.router import Router
 from splitserve.scheduler.steps import ScheduledStep
 
@@ -32,8 +33,10 @@ SEVERE_SLOWDOWN = 1.8
 SEVERE_DELAY_S = 0.012
 
 # These are in windows.
-MIN_HOLD_DOWN, MAX_HOLD_DOWN = 2, 64  # It doubles if the degradation soon returns.
+MIN_HOLD_DOWN, MAX_HOLD_DOWN = 2, 64
+HOLD_DOWN_GROWTH, MOVE_HOLD_DOWN_GROWTH = 2, 4  # The factors, if the degradation soon returns.
 EXPIRY = 8  # Of a degradation that is no longer measured.
+CONTINUATION = 3  # One that returns this soon had ended only because a ring's layers were away.
 PROBE_INTERVAL = 1 / 4
 IDLE_PROBE_PAUSE = 40
 LATENCY_GROWTH = 1.1  # It ends that pause.
@@ -55,6 +58,8 @@ class Degradation:
     hold_down: float
     started_at: float
     measured_at: float
+    lost_s: float = 0.0  # What it has cost each session of a ring, without an interruption.
+    has_moved_layers: bool = False
 
     @property
     def slowdown(self) -> float:
@@ -76,11 +81,15 @@ class Degradation:
 class DegradationMonitor:
     """Owns the list of degradations, and decides whether routes avoid them."""
 
-    def __init__(self, clock: Clock, latencies: LatencyTable, *, can_avoid: bool) -> None:
+    def __init__(
+        self, clock: Clock, latencies: LatencyTable, *, can_avoid: bool, is_ring: bool = False
+    ) -> None:
         self.degradations: dict[Subject, Degradation] = {}
         self._clock = clock
         self._latencies = latencies
         self._can_avoid = can_avoid
+        self._is_ring = is_ring
+        self._move_backoff = MoveBackoff(clock)
         self._policy = AvoidancePolicy(clock)
         self._ended: dict[Subject, Degradation] = {}
         self._loaded_at: dict[int, float] = {}  # When each worker last loaded layers for a move.
@@ -90,7 +99,7 @@ class DegradationMonitor:
         self._compared_latency_s = 0.0
 
     def list_avoided(self) -> list[Subject]:
-        return list(self.degradations) if self._can_avoid and self._policy.is_avoiding else []
+        return self._list_avoidable() if self._can_avoid and self._policy.is_avoiding else []
 
     def list_avoided_links(self) -> list[Link]:
         return [(ids[0], ids[1]) for kind, ids in self.list_avoided() if kind is Component.LINK]
@@ -99,17 +108,13 @@ class DegradationMonitor:
         return any(worker_ids == (worker_id,) for _, worker_ids in self.list_avoided())
 
     def is_network_avoided(self, worker_id: int) -> bool:
-        """Return whether a ring avoids all of the worker's traffic, or a link that it sends on.
-
-        That moves all of its layers, so only a severe delay counts.
-        """
-        avoided = [item for item in self.list_avoided() if self.degradations[item].is_severe]
-        return any(kind is not Component.DEVICE and ids[0] == worker_id for kind, ids in avoided)
+        """Return whether a ring avoids all of the worker's traffic, or a link that it sends on."""
+        return any(worker_ids[0] == worker_id for _, worker_ids in self.list_avoided())
 
     def get_slowdown(self, worker_id: int) -> float:
-        """Return the worker's time per layer relative to its peers', or 1 unless it is degraded."""
-        degradation = self.degradations.get((Component.DEVICE, (worker_id,)))
-        return degradation.slowdown if degradation else 1.0
+        """Return the worker's time per layer relative to its peers', or 1 if no move pays yet."""
+        item = self.degradations.get((Component.DEVICE, (worker_id,)))
+        return item.slowdown if item and (item.has_moved_layers or not self._is_ring) else 1.0
 
     def describe_worker(self, worker_id: int) -> str:
         items = [item for (_, ids), item in self.degradations.items() if ids == (worker_id,)]
@@ -170,8 +175,8 @@ class DegradationMonitor:
         for subject, item in list(self.degradations.items()):
             if self._count_windows_since(item.measured_at) > EXPIRY + item.hold_down:
                 self._end_degradation(subject)
-        if self.degradations:
-            is_severe = any(item.is_severe for item in self.degradations.values())
+        if subjects := self._list_avoidable():
+            is_severe = any(self.degradations[subject].is_severe for subject in subjects)
             self._policy.update_choice(self._window_s, sequence_count, is_severe=is_severe)
         else:
             self._policy.stop_avoiding()
@@ -186,6 +191,14 @@ class DegradationMonitor:
             return False
         self._probed_at = self._clock.now
         return bool(self.degradations) or self._is_comparing_idle_route(router)
+
+    def _list_avoidable(self) -> list[Subject]:
+        """Return the subjects that the policy decides on. A ring's slow device keeps a share."""
+        return [
+            subject
+            for subject, item in self.degradations.items()
+            if not self._is_ring or (item.has_moved_layers and subject[0] is not Component.DEVICE)
+        ]
 
     def _is_comparing_idle_route(self, router: Router) -> bool:
         latencies_s = self._policy.route_latencies_s
@@ -205,7 +218,9 @@ class DegradationMonitor:
         if degradation is None:
             if excess.lower_s > threshold_s:
                 self._start_degradation(subject, excess)
+                self._record_loss(subject, excess, self._window_s, latency_s)
             return
+        self._record_loss(subject, excess, self._clock.now - degradation.measured_at, latency_s)
         degradation.measured_at = self._clock.now
         is_held_down = self._count_windows_since(degradation.started_at) < degradation.hold_down
         known_s = degradation.excess.median_s
@@ -222,21 +237,49 @@ class DegradationMonitor:
             self._end_degradation(subject)
         elif excess.median_s < known_s / 2:
             degradation.excess = excess
+            if self._is_ring and subject in self._list_avoidable() and not degradation.is_severe:
+                self._end_degradation(subject)
+
+    def _record_loss(
+        self, subject: Subject, excess: Excess, duration_s: float, latency_s: float
+    ) -> None:
+        """Add what `excess` has cost in `duration_s`, and move a ring's layers once that pays."""
+        item, worker_id = self.degradations[subject], subject[1][0]
+        if not self._is_ring or item.has_moved_layers:
+            return
+        is_device = item.component is Component.DEVICE
+        # Only the move of all layers removes a network delay, so only a severe one counts.
+        min_s = _compute_threshold(item.component, excess, latency_s) / 2
+        if excess.median_s < min_s or not (is_device or item.is_severe):
+            item.lost_s = 0.0
+            return
+        lost_share = excess.median_s / max(latency_s, excess.median_s)
+        item.lost_s += lost_share * min(duration_s, self._window_s)
+        if item.lost_s >= self._move_backoff.compute_min_loss(worker_id, is_device=is_device):
+            item.has_moved_layers, item.started_at = True, self._clock.now  # For its hold-down.
+            self._move_backoff.record_move(worker_id)
+            if not is_device:
+                self._policy.record_degradation(excess.median_s)
 
     def _start_degradation(self, subject: Subject, excess: Excess) -> None:
         now, previous = self._clock.now, self._ended.pop(subject, None)
-        hold_down: float = MIN_HOLD_DOWN
+        item = self.degradations[subject] = Degradation(subject[0], excess, MIN_HOLD_DOWN, now, now)
         if previous and self._count_windows_since(previous.measured_at) < EXPIRY:
-            hold_down = min(2 * previous.hold_down, MAX_HOLD_DOWN)
-        self.degradations[subject] = Degradation(subject[0], excess, hold_down, now, now)
-        self._policy.record_degradation(excess.median_s)
+            growth = MOVE_HOLD_DOWN_GROWTH if previous.has_moved_layers else HOLD_DOWN_GROWTH
+            item.hold_down = min(growth * previous.hold_down, MAX_HOLD_DOWN)
+            is_continued = self._count_windows_since(previous.measured_at) < CONTINUATION
+            if is_continued and previous.has_moved_layers:
+                item.lost_s = math.inf
+        if not self._is_ring:
+            self._policy.record_degradation(excess.median_s)
 
     def _end_degradation(self, subject: Subject) -> None:
         self._ended[subject] = self.degradations.pop(subject)
         self._ended[subject].measured_at = self._clock.now
 
     def _get_routing_inputs(self) -> object:
-        return self.list_avoided(), [item.excess for item in self.degradations.values()]
+        items = [(item.excess, item.has_moved_layers) for item in self.degradations.values()]
+        return self.list_avoided(), items
 
     def _count_windows_since(self, start: float) -> float:
         return (self._clock.now - start) / self._window_s
