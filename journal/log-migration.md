@@ -50,6 +50,11 @@ no index names is copied too.
   log migrated when the old coordinators stopped, and the new ones found both of its sessions.
 - `MIGRATION_SEED_COUNT=10 pytest tests/tokenlog/test_migration.py` passes. Each seed kills one to three
   nodes in each of three phases. These are process crashes; power loss was not tested.
+- One upgrade hung in a rehearsal near commit 61e5dc9, and its logs were lost. To find the cause, 27 clusters of the real
+  0.1.0 were upgraded to b8fac40 on one host, with 1 to 24 open sessions. They were stopped with SIGTERM, with SIGKILL or node
+  by node in a random order, and six became rings. Eight had clients that retried throughout. All became healthy within
+  15 s of the last start, and all sessions finished. The 25 with mutual TLS were compared with the reference, and were
+  equal. **The hang did not recur, so its cause is unknown.**
 
 ## Limits
 
