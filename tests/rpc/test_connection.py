@@ -220,6 +220,22 @@ async def test_maintain_connection_reconnects_and_closes_on_cancellation(credent
 
 
 @run_on_both_loops
+async def test_attempt_that_opens_as_it_times_out_closes_before_it_fails(credentials, monkeypatch):
+    async def open_until_timeout(*arguments, **options):
+        transport, _ = await create_connection(*arguments, **options)
+        transport.close()  # As a cancelled attempt does. TLS then waits for the peer.
+        raise TimeoutError
+
+    loop, handler = asyncio.get_running_loop(), EchoHandler()
+    create_connection = loop.create_connection
+    monkeypatch.setattr(loop, "create_connection", open_until_timeout)
+    async with start_server(credentials) as (port, _):
+        with pytest.raises(TimeoutError, match="connection attempt timed out"):
+            await Endpoint(bytes, credentials).connect(f"{HOST}:{port}", handler)
+        assert handler.closed.get_nowait() is handler.opened.get_nowait()
+
+
+@run_on_both_loops
 async def test_handshake_times_out_on_both_ends(tmp_path_factory, monkeypatch):
     monkeypatch.setattr("splitserve.rpc.endpoint.CONNECT_TIMEOUT_S", 0.1)
     credentials = create_credentials(tmp_path_factory.mktemp("credentials"))

@@ -63,7 +63,7 @@ class Endpoint:
             raise create_listen_error(host, port, error) from error
 
     async def connect(self, address: str, handler: Handler) -> Connection:
-        """Connect within `CONNECT_TIMEOUT_S`, or raise `OSError`."""
+        """Connect within `CONNECT_TIMEOUT_S`, or raise `OSError` after `handler`'s last call."""
         connection = Connection(self, self._incoming_type, handler)
         attempt = asyncio.create_task(self._open_connection(connection, *parse_address(address)))
         try:
@@ -73,6 +73,10 @@ class Endpoint:
             connection.close()
             raise
         if error:
+            connection.close()
+            # It can open as it times out. A late `handle_close` would be taken for the next one's.
+            if connection.close_reason:
+                await connection.wait_closed()
             raise error
         return connection
 
