@@ -104,6 +104,11 @@ class StepBudget:
     def _count_route_rows(self, pipeline: Pipeline) -> int:
         return sum(step.prefill_row_count for step in self._list_route_steps(pipeline))
 
+    def _compute_row_limit(self, decoding: Pipeline) -> float:
+        # Prompts that outnumber the answers get more rows, or one answer would throttle them all.
+        weight = max(decoding.cursor_count / decoding.decode_count - 1, 1)
+        return weight * self._windows[decoding].size
+
     def _compute_step_limit(self, decoding: Pipeline) -> int:
         """Return the count of steps in flight at which prompt rows may only join decode steps.
 
@@ -111,7 +116,7 @@ class StepBudget:
         a device's fixed cost. Steps of one row would spend the whole target excess on that cost.
         """
         max_count = self._get_load(decoding) * (1 + EXTRA_STEP_FRACTION * self._target_excess)
-        size, cheap_row_count = self._windows[decoding].size, self._count_cheap_rows()
+        size, cheap_row_count = self._compute_row_limit(decoding), self._count_cheap_rows()
         spread_count = min(
             size / min(cheap_row_count, MIN_ROWS_PER_STEP),
             math.ceil(MIN_STEPS_PER_STAGE * self._stage_count),
@@ -136,9 +141,7 @@ class StepBudget:
             return 0
         window = self._windows[decoding]
         route_count = sum(other.has_prefill_rows for other in self._list_overlapping(decoding))
-        # Prompts that outnumber the answers get more rows, or one answer would throttle them all.
-        weight = max(decoding.cursor_count / decoding.decode_count - 1, 1)
-        size = max(int(weight * window.size / route_count), 1)
+        size = max(int(self._compute_row_limit(decoding) / route_count), 1)
         even_share = max(size // min(prefilling.max_step_count, step_limit), 1)
         # The pause is needless if the window is not the limit, or the backlog ends soon.
         if (
