@@ -65,6 +65,16 @@ def test_matmul(device, draw_normal, weight_type, shape, has_bias):
         assert_allclose(run_ops(device, op_list, rows), expected, atol=1e-4)
 
 
+@pytest.mark.parametrize("weight_type", STORAGE_DTYPES)
+def test_matmul_gives_the_same_bits_for_every_row_count(device, draw_normal, weight_type):
+    weight, _ = upload_weight(device, draw_normal(83, 37), weight_type)
+    op_list, rows = [ops.Input(37), ops.Matmul(0, weight, None)], draw_normal(13, 37)
+    expected = b""
+    for index in range(len(rows)):
+        expected += run_ops(device, op_list, rows[index : index + 1]).tobytes()
+        assert run_ops(device, op_list, rows[: index + 1]).tobytes() == expected
+
+
 @pytest.mark.parametrize("head_size", [2, 4, 40, 64, 128])
 def test_rope(device, draw_normal, head_size):
     positions = np.array([0, 1, 255, 8191, 1_000_003])

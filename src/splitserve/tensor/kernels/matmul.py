@@ -49,7 +49,9 @@ def _build_strip_kernel(row_count: int) -> Callable[[Instruction, int, int, int,
 
 
 _multiply_full_tile = _build_strip_kernel(TILE_ROWS)
+_multiply_five_rows = _build_strip_kernel(5)
 _multiply_four_rows = _build_strip_kernel(4)
+_multiply_three_rows = _build_strip_kernel(3)
 _multiply_two_rows = _build_strip_kernel(2)
 _multiply_one_row = _build_strip_kernel(1)
 
@@ -59,21 +61,22 @@ def _multiply_panels(op: Instruction, task: Task, first_panel: int, end_panel: i
     # Rows are the inner loop, so that a strip of weights is read from memory once.
     for panel in range(first_panel, end_panel, STRIP_PANELS):
         end = min(end_panel, panel + STRIP_PANELS)
-        row = task.first_row
-        while row < task.end_row:
+        for row in range(task.first_row, task.end_row, TILE_ROWS):
             frame = task.frames + row * task.frame_bytes
-            if row + TILE_ROWS <= task.end_row:
+            # Each remainder has a kernel, because a second pass cannot overlap the memory reads.
+            row_count = task.end_row - row
+            if row_count >= TILE_ROWS:
                 _multiply_full_tile(op, frame, task.frame_bytes, panel, end)
-                row += TILE_ROWS
-            elif row + 4 <= task.end_row:
+            elif row_count == 5:
+                _multiply_five_rows(op, frame, task.frame_bytes, panel, end)
+            elif row_count == 4:
                 _multiply_four_rows(op, frame, task.frame_bytes, panel, end)
-                row += 4
-            elif row + 2 <= task.end_row:
+            elif row_count == 3:
+                _multiply_three_rows(op, frame, task.frame_bytes, panel, end)
+            elif row_count == 2:
                 _multiply_two_rows(op, frame, task.frame_bytes, panel, end)
-                row += 2
             else:
                 _multiply_one_row(op, frame, task.frame_bytes, panel, end)
-                row += 1
 
 
 @inline_kernel
