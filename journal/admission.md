@@ -40,6 +40,18 @@ smaller, so that the head still fits beside the backfilled sessions.
 A first test of starvation used the simulation with random lengths. It also passed without the budget, so it
 proved nothing. The present test frees one block at a time.
 
+## A started answer that does not fit
+
+A fault simulation measured a stall of 3.2 s. A client had disconnected and resumed, and smaller new sessions were
+backfilled while its answer waited for 15 blocks. Backfill now ends at the first started answer in the queue's order,
+which cut the wait to 1.9 s. The stream also reports the wait as queued at once. The cost is that small requests wait
+behind such an answer, even those of other keys. It gets no priority over a key with fewer running sessions, because
+of the first problem above.
+
+The first guess, that this would fix the simulation, was wrong: the pool was full for the rest of the wait. Without any
+fault, 2 of 80 seeds failed the same check, so it did not measure a fault's stall. The simulated client now excludes
+the time from its own resume to its next token, and only while the stream says that it is queued.
+
 ## Not solved
 
 Reserving `max_tokens` is what limits the pool to 78 default chats. Allocation on demand would remove that limit,

@@ -119,7 +119,7 @@ host, one took 107 s, and two were stopped at a timeout that was too short to sh
 ## The window still collapses
 
 Traces of the 5,000 tokens, on 18 cores of a host with other load, show two faults. A model of a host with jitter shows
-a third. **None is fixed yet.**
+a third. The fixes are [merged](#the-merged-window).
 
 1. **A window below 16 rows keeps its four steps.** It only removes their rows, which cost almost nothing. Late in one
    prompt, the window fell to 4 to 7 rows and stayed there for 40 s. The prompt got 18 rows/s instead of 80, and the token
@@ -163,7 +163,7 @@ Without a limit, two runs took 19 and 20 s, so the prompt would still take three
 that averaging alone would end the collapse, was wrong. With all changes, `benchmarks.scheduler_model` on seeds 6 to 11
 gave 26.05 tokens/s against 26.15, and stalls of 120 to 152 ms against 116 to 138.
 
-The changes were not merged, because together they fail two fault simulations. The next section traces the first.
+The changes were not merged at first, because together they failed two fault simulations. The next section traces the first.
 
 | Test | Failure | Passes without |
 |---|---|---|
@@ -172,8 +172,8 @@ The changes were not merged, because together they fail two fault simulations. T
 
 ## The token time was the larger error
 
-Traces in virtual time, with those three changes and a jitter of sigma 0.2, showed why gaps remained. **The changes in
-this section are not merged either.** Their figures are from a model only, and the branch `prefill-window-2` has them.
+Traces in virtual time, with those three changes and a jitter of sigma 0.2, showed why gaps remained. The figures in
+this section are from a model only.
 
 | Finding | Change |
 |---|---|
@@ -213,3 +213,67 @@ The two earlier failures are gone, but two other simulations fail. In both, the 
 
 One flaw remains in the third change of the previous section: rows that are stuck at a slow worker of an abandoned route
 delay nobody, so the new route's window grows as if they were free.
+
+## The merged window
+
+Both failures were real defects, [one of admission and of its test](admission.md#a-started-answer-that-does-not-fit) and
+[one of a test](simulation.md). With those fixed, all changes of the last two sections were merged.
+
+They had one cost that `benchmarks.scheduler_model` hides, because it excludes the ramp-up. Removing one change at a time
+traced it to the step limit for cheap rows: prompts that outnumber the answers got more rows, but not more steps. The step
+limit now scales too. These are means in virtual time, with 200 sessions on `roverlake`.
+
+| | Before | New window | With the scaled step limit |
+|---|--:|--:|--:|
+| Pairs, eight seeds: tokens/s | 26.11 | 26.06 | 26.09 |
+| First token p95, ms | 155 | 159 | 154 |
+| The same during the ramp-up | 206 | 259 | 223 |
+| Ring of eight, eight seeds: tokens/s | 20.38 | 20.39 | 20.43 |
+| First token p95, ms | 165 | 169 | 170 |
+| The same during the ramp-up | 429 | 467 | 422 |
+| `scheduler_model`, seeds 6 to 11: stall, ms | 116 to 138 | 111 to 138 | 119 to 148 |
+| Tokens/s with one worker down | 20.2 | 20.3 | 20.2 |
+| `ring_model`, 7, 8 and 10 workers, one seed: stall, s | 2.19, 1.37, 0.79 | 2.15, 1.38, 0.79 | 2.19, 1.38, 0.79 |
+
+### Rows on an abandoned route
+
+The branch `prefill-abandoned-rows` fixes the flaw above: such rows only disqualify an idle sample. It is not merged,
+because it showed no clear gain. One worker of the prompt's route was slowed, on `cpu` with nine seeds per factor.
+
+| | Rows count (kept) | The branch |
+|---|--:|--:|
+| Five times slower: mean worst gap after the first 0.5 s, token times | 6.5 | 5.6 |
+| Ten times slower | 2.3 | 2.5 |
+| Largest window, from about 24 rows | 80 | 76 |
+
+With a paused or hung worker, the window grew by one row in both. So those rows are not the main cause of the growth.
+
+## Three and five rows were slower than four and six
+
+With the merged window, SmolLM2-1.7B still needed 208 s for the prompt, six times as long as without a limit. The model
+with little jitter needs 1.7 times. A trace had the window between 9 and 25 rows, and steps of 3 to 7 rows. Steps with an odd count were
+the slower ones: float weights had kernels for 6, 4, 2 and 1 rows, so five rows took two passes. A decode row with four
+prompt rows is the most common step. The counts 3 and 5 now have kernels too, which changes no bit of any output.
+
+These are milliseconds for four layers on two threads, from `benchmarks.kernels` changed to report the 10th percentile.
+There were three alternating runs on an overloaded host.
+
+| Rows | 1 | 3 | 4 | 5 | 6 | 32 |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 17 to 19 | 21 to 26 | 17 to 19 | 22 to 24 | 17 to 21 | 84 to 95 |
+| After | 15 to 21 | 17 to 20 | 16 to 21 | 18 to 20 | 19 to 20 | 86 to 97 |
+
+These are all complete runs of `benchmarks.long_prompt`, in their order. The host had a load of 40 to 60 on 32 cores and the
+runs did not alternate, so they do not measure the kernels' gain. The traced run, without the new kernels, was stopped
+after 3,250 tokens in 80 s.
+
+| Version | Share kept | Worst gap, token times | First token, s | Without a limit, s |
+|---|--:|--:|--:|--:|
+| New window | 0.73 | 4.7 | 207 | 37 |
+| With the scaled step limit | 0.61 | 2.9 | 208 | 32 |
+| With the kernels | 0.62 | 2.8 | 92 | 34 |
+| The same | 0.61 | 2.9 | 132 | |
+
+The prompt still takes about three times as long as without a limit, or more, where two would be the bound. Aiming at all of the
+permitted excess instead of 0.8 of it was rejected: in the model it saved at most 5%, and lowered the share from 0.63 to
+0.57. Steps of seven to eleven rows still take two passes.

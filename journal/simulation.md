@@ -45,7 +45,10 @@ fence reach the log before its epoch. It cannot begin at the main process's deci
 learns by a message.
 
 The production code passed unchanged. But so did 300 random seeds with the fencing of routes removed.
-`test_fencing.py` evicts healthy workers with steps in flight, and detects that mutation within eight seeds.
+`test_fencing.py` evicts healthy workers with steps in flight, and detected that mutation in 11 of 40 seeds.
+With eight seeds, about one scheduling change in thirteen would have failed the test, and one did. It now withholds one
+message across an eviction, so every seed detects it. Of the other tests that search seeds for a removed safeguard's
+violation, the weakest finds it in 6 of 229 seeds and may try 300, so its chance of finding none is about 0.04%.
 
 ## The production election and log
 
