@@ -2,7 +2,7 @@ import pytest
 
 from splitserve.clock import Clock
 from splitserve.placement.ring import estimate_stall_s, list_loaded_shards
-from splitserve.placement.routes import list_stages
+from splitserve.placement.routes import has_extra_shards, list_stages
 from splitserve.scheduler.ring.mover import Availability, ShardMover, WorkerView
 from tests.placement.rings import READ_RATE, place_random_ring, place_roverlake
 
@@ -87,6 +87,24 @@ def test_failover_takes_the_planned_time_and_ends_with_one_range_each(worker_cou
         ring.levels[victim], ring.loaded[victim] = Availability.AVAILABLE, set()
         assert ring.run_until_settled() == 0
         assert ring.mover.route == ring.home_route
+
+
+@pytest.mark.parametrize(("worker_count", "max_load_count"), [(7, 3), (8, 1)])
+def test_extra_ranges_of_a_failover_merge_within_a_few_loads(worker_count, max_load_count):
+    ring = Ring(*place_roverlake(worker_count))
+    load_s = ring.placement.required_bytes[1] / READ_RATE + TICK_S
+    for victim in range(worker_count):
+        ring.levels[victim] = Availability.DOWN
+        ring.run_for(TICK_S)
+        while ring.mover.is_promoting:
+            ring.run_for(TICK_S)
+        tick_count = 0
+        while ring.mover.is_moving:
+            tick_count += has_extra_shards(ring.mover.route)
+            ring.run_for(TICK_S)
+        assert 0 < tick_count * TICK_S <= max_load_count * load_s
+        ring.levels[victim] = Availability.AVAILABLE
+        ring.run_until_settled()
 
 
 @pytest.mark.parametrize("seed", range(30))

@@ -36,6 +36,18 @@ def list_shards(route: Sequence[int], worker_id: int) -> list[int]:
     return [shard for shard, owner in enumerate(route) if owner == worker_id]
 
 
+def list_extra_shards(route: Sequence[int], worker_id: int) -> list[int]:
+    """Return the worker's shards outside its longest range, which may wrap around."""
+    ranges = [list(shards) for owner, shards in list_stages(route) if owner == worker_id]
+    if len(ranges) > 1 and route[0] == route[-1] == worker_id:
+        ranges[0] += ranges.pop()
+    return [shard for shards in sorted(ranges, key=len)[:-1] for shard in shards]
+
+
+def has_extra_shards(route: Sequence[int]) -> bool:
+    return any(list_extra_shards(route, worker_id) for worker_id in set(route))
+
+
 class RoutePlanner:
     """Plans routes that fit the memory of `hosts`, which are by worker id and in ring order."""
 
@@ -64,6 +76,33 @@ class RoutePlanner:
             return contiguous or scattered
         is_sooner = self._estimate_load_time(scattered) < 0.9 * self._estimate_load_time(contiguous)
         return scattered if is_sooner else contiguous
+
+    def plan_consolidation(self, route: WorkerRoute) -> WorkerRoute | None:
+        """Return the route with one range per worker that the disks reach soonest from `route`.
+
+        Each range fits beside the worker's extra shards, which it gives away last.
+        """
+        hosts = {}
+        for worker_id, host in self._hosts.items():
+            extra_bytes = self._count_bytes(list_extra_shards(route, worker_id))
+            hosts[worker_id] = host._replace(
+                loaded_shards=host.loaded_shards | set(list_shards(route, worker_id)),
+                memory_bytes=host.memory_bytes - extra_bytes,
+            )
+        planner = RoutePlanner(self._shard_bytes, hosts)
+        routes = planner.plan_balanced_route(), planner._plan_ranges(None, is_urgent=True)
+        return min(filter(None, routes), key=planner._estimate_load_time, default=None)
+
+    def shift_boundaries(self, route: WorkerRoute, target: WorkerRoute) -> WorkerRoute:
+        """Return `route` with all moves towards `target` that need no read and add no hop."""
+        for shard, worker_id in enumerate(target):
+            neighbours = route[shard - 1], route[(shard + 1) % len(route)]
+            is_adjacent = worker_id != route[shard] and worker_id in neighbours
+            if is_adjacent and shard in self._hosts[worker_id].loaded_shards:
+                shifted = (*route[:shard], worker_id, *route[shard + 1 :])
+                if self.can_run(shifted):
+                    return self.shift_boundaries(shifted, target)
+        return route
 
     def plan_scattered_route(self) -> WorkerRoute | None:
         """Return a route that divides the shards which are in no memory among all their holders."""
@@ -112,10 +151,12 @@ class RoutePlanner:
         if any(worker_id not in self._holders[shard] for shard, worker_id in enumerate(route)):
             return False
         return all(
-            sum(self._shard_bytes[shard] for shard in list_shards(route, worker_id))
-            <= host.memory_bytes
+            self._count_bytes(list_shards(route, worker_id)) <= host.memory_bytes
             for worker_id, host in self._hosts.items()
         )
+
+    def _count_bytes(self, shards: list[int]) -> int:
+        return sum(self._shard_bytes[shard] for shard in shards)
 
     def _list_unloaded_shards(self) -> set[int]:
         loaded = (host.shards & host.loaded_shards for host in self._hosts.values())

@@ -13,7 +13,13 @@ from typing import NamedTuple
 from splitserve.clock import Clock
 from splitserve.placement.layout import Assignment, Placement
 from splitserve.placement.ring import count_usable_memory, list_loaded_shards, list_promotion_bytes
-from splitserve.placement.routes import Host, RoutePlanner, WorkerRoute, list_shards
+from splitserve.placement.routes import (
+    Host,
+    RoutePlanner,
+    WorkerRoute,
+    has_extra_shards,
+    list_shards,
+)
 
 NO_WORKER = -1
 # Each change of the route repeats the steps in flight, so moves that end close together share one.
@@ -73,6 +79,9 @@ class ShardMover:
         self._offers: _Offers = {}
         self._target: WorkerRoute | None = None
         self._is_target_final = False
+        # The target after a failover's. A worker with two ranges saturates its link, so those
+        # merge before the ranges are balanced. Disks that the failover leaves idle load for it.
+        self._consolidation: WorkerRoute | None = None
         self._detour_count = 0
         self._routed_at = self._rerouted_at = -LAST_REPLICA_RETENTION_S
 
@@ -100,6 +109,9 @@ class ShardMover:
         is_urgent = not self._is_served_by(Availability.DRAINING)
         if self._target is None or (is_urgent and self._is_target_final):
             self._plan_target(is_urgent=is_urgent)
+        if self._target and self._consolidation:
+            planner = self._create_planner(self._offers)
+            self._target = planner.shift_boundaries(self._target, self._consolidation)
         is_due = self._clock.now - self._rerouted_at > MIN_REROUTE_INTERVAL_S
         if is_due or is_urgent or self.route is None:
             self._advance_owners()
@@ -198,15 +210,21 @@ class ShardMover:
 
     def _plan_target(self, *, is_urgent: bool) -> None:
         planner, home_route = self._create_planner(self._offers), self._build_home_route()
+        consolidation, self._consolidation = self._consolidation, None
         self._is_target_final = not is_urgent
         if is_urgent:
             self._target = planner.plan_failover_route()
+            if self._target and has_extra_shards(self._target):
+                self._consolidation = planner.plan_consolidation(self._target)
         elif planner.can_run(home_route):
             self._target = home_route
+        elif consolidation and has_extra_shards(self._owners) and planner.can_run(consolidation):
+            self._target = self._consolidation = consolidation
+            self._is_target_final = False
         elif balanced_route := planner.plan_balanced_route():
             self._target = balanced_route
         elif planner.can_run(self._owners):
-            self._target = tuple(self._owners)
+            self._target, self._consolidation = tuple(self._owners), consolidation
         else:
             self._target = planner.plan_scattered_route()
 
@@ -230,7 +248,7 @@ class ShardMover:
 
     def _plan_detour(self, route: WorkerRoute) -> None:
         self._detour_count += 1
-        detour = None
+        detour = self._consolidation = None
         if self._target and self._detour_count <= len(route):
             detour = self._create_planner(self._offers).plan_detour(route, self._target)
         self._target, self._is_target_final = detour or route, detour is None
@@ -308,7 +326,8 @@ class ShardMover:
             served, incoming = self._order_promotion(worker_id, served, incoming), []
         idle = [shard for shard in shards if shard not in served and shard not in incoming]
         if self.is_moving:  # The disks have more urgent work than to exchange idle backups.
-            idle.sort(key=lambda shard: shard not in view.loaded)
+            upcoming = list_shards(self._consolidation or (), worker_id)
+            idle.sort(key=lambda shard: (shard not in upcoming, shard not in view.loaded))
         return LoadOrder(served, incoming + idle)
 
     def _order_promotion(self, worker_id: int, served: list[int], incoming: list[int]) -> list[int]:
