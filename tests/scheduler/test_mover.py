@@ -107,6 +107,24 @@ def test_extra_ranges_of_a_failover_merge_within_a_few_loads(worker_count, max_l
         ring.run_until_settled()
 
 
+@pytest.mark.parametrize(("worker_count", "victim"), [(7, 3), (7, 4), (8, 2), (8, 5), (10, 2)])
+def test_route_without_a_worker_avoids_the_extra_hop_of_a_wrapped_range(worker_count, victim):
+    ring = Ring(*place_roverlake(worker_count))
+    ring.levels[victim] = Availability.DOWN
+    ring.run_until_settled()
+    assert len(list(list_stages(ring.mover.route))) == worker_count - 1
+
+
+@pytest.mark.parametrize("victim", [0, 6])
+def test_wrapped_range_is_not_among_the_longest(victim):
+    ring = Ring(*place_roverlake(7))
+    ring.levels[victim] = Availability.DOWN
+    ring.run_until_settled()
+    route = ring.mover.route
+    assert route[0] == route[-1]
+    assert route.count(route[0]) < max(map(route.count, route))
+
+
 @pytest.mark.parametrize("seed", range(30))
 def test_any_worker_of_an_unequal_ring_fails_drains_and_returns(seed):
     ring = Ring(*place_random_ring(seed))

@@ -10,6 +10,8 @@ _Cost = tuple[int, int]
 
 # A sum of high powers is least where the largest term is, and can be minimized stage by stage.
 _COST_EXPONENT = 16
+_EXTRA_HOP_FACTOR = 0.9  # A route with more hops must lower the time to this share.
+_WRAP_COST = 0.5  # In shards. A range that wraps around is two stages, each with its own overhead.
 
 
 class Host(NamedTuple):
@@ -66,16 +68,21 @@ class RoutePlanner:
         Each worker then sends and receives a token's activations once. With `start`, the range of
         the first host begins at that shard.
         """
-        return self._plan_ranges(start, is_urgent=False)
+        route = self._plan_ranges(start, is_urgent=False)
+        if route is None or start is not None or route[0] != route[-1]:
+            return route
+        unwrapped = self._plan_ranges(None, is_urgent=False, may_wrap=False) or route
+        max_time = self._estimate_step_time(route) / _EXTRA_HOP_FACTOR
+        return unwrapped if self._estimate_step_time(unwrapped) <= max_time else route
 
     def plan_failover_route(self) -> WorkerRoute | None:
-        """Return the route that is in memory soonest. Extra hops must save a tenth of that time."""
+        """Return the route that is in memory soonest."""
         contiguous = self._plan_ranges(None, is_urgent=True)
         scattered = self.plan_scattered_route()
         if contiguous is None or scattered is None:
             return contiguous or scattered
-        is_sooner = self._estimate_load_time(scattered) < 0.9 * self._estimate_load_time(contiguous)
-        return scattered if is_sooner else contiguous
+        max_time = _EXTRA_HOP_FACTOR * self._estimate_load_time(contiguous)
+        return scattered if self._estimate_load_time(scattered) < max_time else contiguous
 
     def plan_consolidation(self, route: WorkerRoute) -> WorkerRoute | None:
         """Return the route with one range per worker that the disks reach soonest from `route`.
@@ -181,6 +188,9 @@ class RoutePlanner:
             times[owner] += self._count_read_bytes(owner, shard) / self._hosts[owner].read_rate
         return max(times.values())
 
+    def _estimate_step_time(self, route: WorkerRoute) -> float:
+        return max(route.count(worker_id) / host.speed for worker_id, host in self._hosts.items())
+
     def _count_excess(self, owners: Mapping[int, int], worker_id: int, shard: int) -> int:
         """Return by how many bytes `shard` would overfill the worker."""
         used_bytes = sum(self._shard_bytes[i] for i, owner in owners.items() if owner == worker_id)
@@ -221,7 +231,9 @@ class RoutePlanner:
         ]
         return sorted(moves, key=rank_move)
 
-    def _plan_ranges(self, start: int | None, *, is_urgent: bool) -> WorkerRoute | None:
+    def _plan_ranges(
+        self, start: int | None, *, is_urgent: bool, may_wrap: bool = True
+    ) -> WorkerRoute | None:
         """Find the cheapest boundaries by dynamic programming around the ring."""
         if not all(self._holders):
             return None
@@ -231,6 +243,8 @@ class RoutePlanner:
         @cache
         def list_costs(worker_id: int, first_shard: int) -> list[_Cost]:
             costs = self._list_range_costs(worker_id, first_shard)
+            if not may_wrap:
+                del costs[count - first_shard + 1 :]
             return [(load, step) if is_urgent else (step, load) for load, step in costs]
 
         results = []
@@ -282,6 +296,7 @@ class RoutePlanner:
                 break
             read_bytes += self._count_read_bytes(worker_id, shard)
             load_time = round(read_bytes * max_read_rate / host.read_rate)
-            step_time = round(100 * length / host.speed)
+            is_wrapped = first_shard + length > self._shard_count
+            step_time = round(100 * (length + _WRAP_COST * is_wrapped) / host.speed)
             costs.append((load_time**_COST_EXPONENT, length * step_time**_COST_EXPONENT))
         return costs
