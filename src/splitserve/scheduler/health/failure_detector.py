@@ -235,9 +235,10 @@ class FailureDetector:
             worker.failure_backoff_s = 0.0
             worker.step_time.add_sample(step.duration_us / 1e6, step.row_count)
         # The prediction for a larger step already has a margin: it multiplies the fixed cost too.
+        # A much larger step is therefore stalled as soon as it is slow.
+        slow_s = SLOW_DEVICE_FACTOR * worker.step_time.predict_duration(report.running_row_count)
         hung_after_s = max(
-            HUNG_DEVICE_FACTOR * worker.step_time.duration_s,
-            SLOW_DEVICE_FACTOR * worker.step_time.predict_duration(report.running_row_count),
+            HUNG_DEVICE_FACTOR * worker.step_time.duration_s, slow_s - self._timeouts.worker_stall_s
         )
         hang_evidence = classify_delay(
             report.running_us / 1e6 - hung_after_s, self._margin_s, self._timeouts
