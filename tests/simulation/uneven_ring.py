@@ -29,15 +29,14 @@ class UnevenRingWorld(TimedRingWorld):
         self._record_route()
 
     def vary_speeds(self):
-        """Each CPU is up to twice as slow as planned, and its host takes a varying share."""
+        """Each CPU is up to twice as slow as planned, for some seconds at a time."""
 
-        def set_slowdown(worker, rng, base):
-            worker.slowdown = base * rng.uniform(1, 1.25)
-            self.engine.call_later(rng.uniform(1, 6), set_slowdown, worker, rng, base)
+        def set_slowdown(worker, rng):
+            worker.slowdown = rng.choice([1, 1, 1.2, 2])
+            self.engine.call_later(rng.uniform(1, 6), set_slowdown, worker, rng)
 
         for worker in self.workers:
-            rng = self._create_rng(f"speed {worker.name}")
-            set_slowdown(worker, rng, rng.uniform(1, 1.6))
+            set_slowdown(worker, self._create_rng(f"speed {worker.name}"))
 
     def pause_workers(self):
         """Some worker pauses for 30 to 150 ms, on average every 3 s."""
