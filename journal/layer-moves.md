@@ -93,7 +93,6 @@ spare bandwidth of the two neighbours, and going faster would lower the token ra
 
 ## A resumed ring that stayed degraded
 
-**Open.** A ring of seven at afa49d9 was stopped about 1 s after it had recovered from an isolation, on a contended host.
+A ring of seven at afa49d9 was stopped about 1 s after it had recovered from an isolation, on a contended host.
 Started again without load, it reported two workers as `restoring` for 600 s, and again at the next start. The logs were
-lost, and over fifteen other resumptions became healthy. The suspect is the rule that a replica needs 99% of what replicas on
-disk have: nothing can fetch that KV, so a replica that had stored less stays out of sync until those blocks are evicted.
+lost, and over fifteen other resumptions became healthy. [The simulation later reproduced it](ring-convergence.md#a-ring-that-stayed-restoring), and it is fixed there.
