@@ -56,6 +56,7 @@ def test_tokens_are_correct_after_log_rollbacks_that_repeat_generations(repeated
 
 def run_repeated_tag_seeds():
     for seed in SCRIPTED_SEEDS:
+        print(f"seed {seed}")
         run_repeated_tags(seed)
 
 

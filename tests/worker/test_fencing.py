@@ -99,6 +99,15 @@ def test_worker_with_a_new_pool_accepts_a_group_that_counts_from_a_lower_version
     assert worker.run_step(create_step(CHAIN, [1], route=(1, 1), epoch=2)).outputs
 
 
+def test_worker_with_a_new_pool_ignores_a_configuration_of_a_lower_epoch(network):
+    worker = network.workers[1]
+    previous = worker.core.fencing.configuration
+    worker.send_command(replace(previous, version=previous.version + 1, epoch=previous.epoch + 1))
+    worker.attach_pool("another group")
+    worker.send_command(previous)
+    assert worker.get_report().configuration_version == 0
+
+
 def test_another_cluster_resets_only_an_unused_worker(network):
     worker = network.workers[0]
     worker.run_step(create_step(CHAIN, [1]))

@@ -37,6 +37,18 @@ async def test_new_term_or_pool_fences_the_scheduler(connections, command):
     await wait_until(lambda: not scheduler.connection.is_open)
 
 
+async def test_scheduler_stays_fenced_when_its_pool_handle_returns(connections):
+    control, scheduler, attachment = connections
+    await scheduler.send_request(attachment)
+    for handle in ("other", attachment.kv_pool):
+        await control.send_request(SetKvPool(handle, LAYOUT))
+    scheduler.send_message(Poll(2, 0, []))
+    await wait_until(lambda: not scheduler.connection.is_open)
+    successor = await WorkerClient(control.address).connect()
+    await successor.send_request(attachment)
+    await successor.get_report()
+
+
 async def test_restarted_scheduler_fences_its_predecessor(connections):
     control, scheduler, attachment = connections
     successor = await WorkerClient(control.address).connect()

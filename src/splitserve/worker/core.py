@@ -199,10 +199,11 @@ class WorkerCore:
             self._effects.append(LoadLayers())
 
     def _apply_configuration(self, configuration: Configure) -> None:
-        is_newer = configuration.version > self.fencing.configuration.version
-        if not is_newer or not 0 <= configuration.epoch <= _MAX_EPOCH:
-            return
         previous = self.fencing.configuration
+        # A new pool resets the version, so only the epoch identifies a late message then.
+        is_newer = configuration.version > previous.version
+        if not is_newer or not previous.epoch <= configuration.epoch <= _MAX_EPOCH:
+            return
         self.fencing.set_configuration(configuration)
         self._steps.drop_fenced_steps()
         if self.replica:

@@ -18,6 +18,7 @@ class FencingState:
         self.peers: dict[int, Member] = {}  # By worker id. Empty while this worker is fenced.
         self._kv_pool = ""  # The handle that the coordinator last asked for.
         self._attachment = AttachScheduler(0, 0, "")  # The last one accepted.
+        self._is_attached = False  # Whether `_kv_pool` is unchanged since then.
         self._incarnation = incarnation
         self._hello: Hello | None = None
         self._own_member: Member | None = None
@@ -37,7 +38,7 @@ class FencingState:
                     f"coordinator of cluster {previous.cluster_id!r}"
                 )
             self.set_configuration(_UNCONFIGURED)
-            self._kv_pool = ""
+            self.set_kv_pool("")
         elif (hello.term, hello.nonce) != (previous.term, previous.nonce):
             epoch = max(previous.term, self.configuration.epoch)
             if hello.term <= epoch:
@@ -46,18 +47,20 @@ class FencingState:
         return is_other_cluster
 
     def set_kv_pool(self, handle: str) -> None:
+        """Another `handle` fences the attached scheduler, even if the old one returns later."""
+        self._is_attached &= handle == self._kv_pool
         self._kv_pool = handle
 
     def accept_scheduler(self, attachment: AttachScheduler) -> bool:
         """Record the scheduler's `attachment`, or return False to refuse it."""
         if not self.is_scheduler_allowed(attachment):
             return False
-        self._attachment = attachment
+        self._attachment, self._is_attached = attachment, True
         return True
 
     def is_scheduler_current(self) -> bool:
         """Return whether the last accepted scheduler still has this worker's term and KV pool."""
-        return self.is_scheduler_allowed(self._attachment)
+        return self._is_attached and self.is_scheduler_allowed(self._attachment)
 
     def is_scheduler_allowed(self, attachment: AttachScheduler) -> bool:
         """Groups use the same block generations, so a late message must not reach another's KV."""
