@@ -148,6 +148,11 @@ class Timeouts:
         return 1.5 * self.worker_down_s
 
     @property
+    def resume_reply_s(self) -> float:
+        """Until a gateway refuses a resumption that no coordinator has answered."""
+        return 1.5 * self.request_hold_s
+
+    @property
     def client_response_s(self) -> float:
         """For a response's headers. A gateway may hold the request, and so may a coordinator."""
         return 3 * self.request_hold_s

@@ -68,6 +68,9 @@ class Exchange(ABC):
     def handle_outage(self, error: ApiError, *, is_expired: bool) -> None:
         """Called on each tick without an active coordinator; `is_expired` ends the hold."""
 
+    def advance_time(self, elapsed_s: float) -> None:  # noqa: B027
+        """Called on each tick, with or without an active coordinator."""
+
 
 @dataclass
 class _Peer:
@@ -207,6 +210,8 @@ class CoordinatorPool:
                 exchange.handle_outage(outage, is_expired=is_expired)
                 exchange.held_s += elapsed_s
             self._report_stale_terms()
+        for exchange in list(self._exchanges.values()):
+            exchange.advance_time(elapsed_s)
         self._report_to_standbys()
 
     def _report_to_standbys(self) -> None:

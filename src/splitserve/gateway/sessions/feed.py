@@ -20,6 +20,7 @@ from splitserve.protocol.session import (
 )
 
 RESUBSCRIBE_DELAY_S = 0.25
+STALLED = "waiting for the coordinator to continue the session"
 
 
 class SessionKey(NamedTuple):
@@ -57,6 +58,8 @@ class SessionFeed(Exchange):
         self._metrics = metrics
         self._request = request
         self._is_finish_reported = False
+        self._is_awaiting_reply = False  # To an attempt that has been sent.
+        self._stall_s = 0.0  # Since the last token or the first snapshot, excluding prefill.
         self._retry_timer: asyncio.TimerHandle | None = None
         pool.send_exchange(self)
 
@@ -111,6 +114,7 @@ class SessionFeed(Exchange):
 
     def build_message(self, channel: int) -> OpenSession | GetSession:
         self._cancel_retry()
+        self._is_awaiting_reply = True
         # Once the session has existed, `OpenSession` could recreate it after a deletion.
         if self._request is not None and self.snapshot is None:
             return OpenSession(channel, self._request)
@@ -122,7 +126,7 @@ class SessionFeed(Exchange):
         return super().estimate_reply_size(context_length)
 
     def handle_reply(self, reply: Reply) -> None:
-        snapshot = self.snapshot
+        snapshot, self._is_awaiting_reply = self.snapshot, False
         if isinstance(reply, SessionUpdate) and snapshot is not None:
             self._merge_reply(snapshot, reply, reply.position - len(reply.token_ids))
         elif isinstance(reply, Refused):
@@ -146,8 +150,24 @@ class SessionFeed(Exchange):
             self.snapshot.pause_reason = error.message
             self._notify_subscribers()
 
+    def advance_time(self, elapsed_s: float) -> None:
+        """Report any stall that the coordinator does not, as when it has yet to load a session."""
+        snapshot, timeouts = self.snapshot, self._pool.timeouts
+        if not (self._is_awaiting_reply or (snapshot and snapshot.token_ids)):
+            return
+        self._stall_s += elapsed_s
+        if snapshot is None:
+            # Without response headers, a client can be told only by an error.
+            if self._stall_s > timeouts.resume_reply_s and not self.is_opening:
+                message = f"the coordinator has not loaded session {self._session_id} yet"
+                self._fail_readers(ApiError(503, "coordinator_unavailable", message))
+                self._notify_subscribers()
+        elif self._stall_s > timeouts.request_hold_s and not snapshot.pause_reason:
+            snapshot.pause_reason = STALLED
+            self._notify_subscribers()
+
     def _handle_first_snapshot(self, snapshot: SessionSnapshot) -> None:
-        self.snapshot = snapshot
+        self.snapshot, self._stall_s = snapshot, 0.0
         if snapshot.is_partial:
             self._pool.send_exchange(self)
         elif snapshot.finish_reason is not None:
@@ -180,6 +200,7 @@ class SessionFeed(Exchange):
             new_ids = new_ids[len(overlap) :]
         if new_ids:
             known_ids += new_ids
+            self._stall_s = 0.0
             if reply.logprobs:
                 new_size = len(new_ids) * snapshot.request.sampling.logprob_bytes
                 snapshot.logprobs.extend(reply.logprobs[-new_size:])
