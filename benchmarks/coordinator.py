@@ -1,9 +1,10 @@
-"""Measures a coordinator under the `long-context` load of many groups, a burst and a takeover.
+"""Measures a coordinator under the `long-context` load of many groups, a burst and takeovers.
 
     python -m benchmarks.coordinator run --group-count 10
 
 Both coordinators, their group processes and the three log nodes are real. The workers are
 stubs with full KV pools. This process plays the gateways, and checks every token.
+In a cold takeover, the standby has only just started.
 """
 
 import asyncio
@@ -241,6 +242,7 @@ async def measure_coordinators(
     def start_coordinator(port):
         process = start_process(stack, "coordinator", port, endpoints, directory, *worker_addresses)
         ports[process] = port
+        return process
 
     directory = cluster.directory / "credentials"
     endpoints = ",".join(f"127.0.0.1:{port}" for port, _ in cluster.ports.values())
@@ -285,10 +287,12 @@ async def measure_coordinators(
             delay_s, arguments = index * BURST_INTERVAL_S, (next(seeds), mean_answer_length)
             loop.call_later(delay_s, Conversation, pools[index % GATEWAY_COUNT], *arguments)
         await measure_interval("burst", roles, pool, conversations, 10)
-        active.kill()
-        roles = {"active": [standby], **shared_roles}
-        await measure_interval("takeover", roles, pool, conversations, TAKEOVER_INTERVAL_S)
-        start_coordinator(ports.pop(active))
+        for label in ("takeover", "cold takeover"):
+            active.kill()
+            roles = {"active": [standby], **shared_roles}
+            await measure_interval(label, roles, pool, conversations, TAKEOVER_INTERVAL_S)
+            active, standby = standby, start_coordinator(ports.pop(active))
+            await wait_until(standby.net_connections)
 
 
 @app.command("run")

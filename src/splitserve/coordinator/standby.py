@@ -14,6 +14,7 @@ from splitserve.membership.provisioning.model_store import ModelStore
 from splitserve.protocol.scheduler import CommandBatch, FollowGroup
 from splitserve.rpc.pool import PooledEndpoint
 from splitserve.tokenlog.follower import LogFollower
+from splitserve.tokenlog.log import TokenLog
 from splitserve.tokenlog.records import DamagedRecordError
 from splitserve.tokenlog.store import LogStore, StoreError
 
@@ -35,6 +36,7 @@ class Standby:
         pool: ShadowPool,
     ) -> None:
         self.follower = LogFollower(log_store)
+        self.active_log: TokenLog | None = None  # Set during this coordinator's term.
         self.endpoint = endpoint
         self.pool = pool
         self.survey = WorkerSurvey(endpoint)
@@ -53,6 +55,7 @@ class Standby:
     async def run(self) -> NoReturn:
         follower = self.follower
         while True:
+            await self._wait_for_client_loads()
             # A leader reads whatever is missing, and reports these errors.
             with contextlib.suppress(StoreError, DamagedRecordError):
                 await follower.fetch_commits()
@@ -68,6 +71,10 @@ class Standby:
             )
             await asyncio.sleep(IDLE_FETCH_INTERVAL_S if is_idle else interval_s)
 
+    async def _wait_for_client_loads(self) -> None:
+        if self.active_log:
+            await self.active_log.wait_for_client_loads()
+
     def _discount_weight_transfers(self) -> None:
         """Sending weights would delay any leader's probes, so it is no reason for a takeover."""
         if self._model_store.sent_bytes != self._sent_weight_bytes:
@@ -75,6 +82,7 @@ class Standby:
             self._probe.clear_samples()
 
     async def _send_requested_sessions(self, index: int, shadow: ShadowClient) -> None:
+        await self._wait_for_client_loads()
         follower = self.follower
         tags = shadow.take_requested_tags(INDEX_PAGE_SIZE, follower.is_running)
         sessions = await follower.load_sessions(tags)

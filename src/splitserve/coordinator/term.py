@@ -25,6 +25,7 @@ from splitserve.sessions.effects import CheckTags, LoadSession, LoadTags, SendTo
 from splitserve.sessions.table import DETACH_TIMEOUT_S
 from splitserve.ticker import Ticker
 from splitserve.tokenlog.election import Election
+from splitserve.tokenlog.entries import StoredSession
 from splitserve.tokenlog.log import TokenLog
 from splitserve.tokenlog.reader import split_sequence
 from splitserve.tokenlog.store import LeadershipLostError, LogStore
@@ -33,7 +34,6 @@ logger = logging.getLogger(__name__)
 
 TAKEOVER_LOG_DELAY_S = 3.0
 MIN_LOAD_INTERVAL_S = 0.025  # Each new session needs a lookup, so those of a burst share a request.
-LOAD_PAGE_SIZE = 64  # The workers' handshakes and the log's heartbeats run between two pages.
 
 
 class HandoverError(Exception):
@@ -274,16 +274,20 @@ class LeaderTerm:
             await asyncio.sleep(TICK_INTERVAL_S)
 
     async def _read_sessions(self, session_ids: list[str]) -> None:
-        for page in split_sequence(session_ids, LOAD_PAGE_SIZE):
-            self.dispatch_event(events.SessionsLoaded(page, await self._log.load_sessions(page)))
+        def dispatch_page(page: Sequence[str], sessions: dict[str, StoredSession]) -> None:
+            self.dispatch_event(events.SessionsLoaded(page, sessions))
+
+        await self._log.load_session_pages(session_ids, dispatch_page)
 
     async def _run_log(self) -> None:
+        self._standby.active_log = self._log
         try:
             await self._log.run()
         except LeadershipLostError:
             if not self._failure.done():  # Otherwise it follows from the resignation.
                 raise
         finally:
+            self._standby.active_log = None
             if self.core is not None:  # The task group refuses new tasks before `run` resumes.
                 self.core = None
                 self._workers.close()

@@ -7,7 +7,7 @@ import itertools
 import logging
 import random
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence, Set
 from typing import NoReturn, Protocol, TypeVar
 
@@ -165,15 +165,39 @@ class TokenLog:
 
     async def load_sessions(self, session_ids: Sequence[str]) -> dict[str, StoredSession]:
         """Return the committed state of each intact session. Requires `run` to be running."""
+        tags = await self._find_tags(session_ids)
+        sessions = await self.load_tagged_sessions(tags)
+        if len(sessions) < len(tags):  # The id of a damaged session may have been used again.
+            sessions = await self.load_tagged_sessions(await self._find_tags(session_ids))
+        return {session.request.session_id: session for session in sessions}
+
+    async def load_session_pages(
+        self,
+        session_ids: Sequence[str],
+        handle_page: Callable[[Sequence[str], dict[str, StoredSession]], None],
+    ) -> None:
+        """Pass each page of `session_ids` to `handle_page`, with its result of `load_sessions`."""
+
+        async def load_pages() -> None:
+            while pages:
+                page = pages.popleft()
+                handle_page(page, await self.load_sessions(page))
+
+        pages = deque(split_sequence(session_ids, READ_GROUP_SIZE))
         self._loading_id_count += len(session_ids)
         try:
-            tags = await self._find_tags(session_ids)
-            sessions = await self.load_tagged_sessions(tags)
-            if len(sessions) < len(tags):  # The id of a damaged session may have been used again.
-                sessions = await self.load_tagged_sessions(await self._find_tags(session_ids))
+            async with asyncio.TaskGroup() as group:
+                for _ in range(min(len(pages), MAX_CONCURRENT_READS)):
+                    group.create_task(load_pages())
+        except ExceptionGroup as errors:
+            raise get_first_error(errors) from None
         finally:
             self._loading_id_count -= len(session_ids)
-        return {session.request.session_id: session for session in sessions}
+
+    async def wait_for_client_loads(self) -> None:
+        """Call this before a background read, which would delay sessions that clients wait for."""
+        while self._loading_id_count > READ_GROUP_SIZE:
+            await asyncio.sleep(SCAN_PAUSE_S)
 
     async def load_tagged_sessions(self, tags: Sequence[int]) -> list[StoredSession]:
         """Like `load_sessions`, but by tag."""
@@ -251,8 +275,7 @@ class TokenLog:
         # In a fixed order, terms shorter than the scan would never expire the last buckets.
         buckets = random.Random(self._leader.epoch).sample(range(BUCKET_COUNT), BUCKET_COUNT)
         for prefix in map(self._keys.get_index_prefix, buckets):
-            while self._loading_id_count > READ_GROUP_SIZE:  # Clients wait for these.
-                await asyncio.sleep(SCAN_PAUSE_S)
+            await self.wait_for_client_loads()
             async for item in self._scan_prefix(prefix, SCAN_PAGE_SIZE):
                 with skip_damaged_session():
                     record = decode_record(item.key, item.value, IndexRecord)

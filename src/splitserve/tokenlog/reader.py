@@ -1,5 +1,6 @@
 """Reads sessions from the store as of one committed revision."""
 
+import asyncio
 import contextlib
 import itertools
 import logging
@@ -112,8 +113,9 @@ class SnapshotReader:
 
         `tail` has the tokens that were only in batch records at this reader's revision.
         """
-        records = await self.read_session_records(list(indexes))
-        prompts = await self.read_prompts(indexes)
+        records, prompts = await asyncio.gather(
+            self.read_session_records(list(indexes)), self.read_prompts(indexes)
+        )
         sessions = []
         for tag, (header, output) in records.items():
             if tag in prompts:

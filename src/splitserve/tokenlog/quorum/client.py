@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
+import math
 import time
 from collections.abc import Callable, Sequence
 from typing import NoReturn, Self, TypeVar
@@ -18,6 +20,7 @@ from splitserve.tokenlog.quorum import messages
 from splitserve.tokenlog.quorum.leader import QuorumWriter
 from splitserve.tokenlog.quorum.links import STATUS_INTERVAL_S, NodeLink, NodeLinks, Query
 from splitserve.tokenlog.quorum.reads import PagedRead, find_confirmed_page
+from splitserve.tokenlog.reader import split_sequence
 from splitserve.tokenlog.space import StoreUsage
 from splitserve.tokenlog.store import (
     Item,
@@ -34,6 +37,8 @@ HEALTH_TIMEOUT_S = 0.35
 READ_TIMEOUT_S = 3.0
 RESEND_INTERVAL_S = 0.5
 WARNING_INTERVAL_S = 5.0
+MAX_CONCURRENT_PARTS = 4  # Of one read. A node's queue must drain within `RESEND_INTERVAL_S`.
+MIN_RANGES_PER_PART = 64
 MAX_HEALTHY_LAG = 50  # Revisions, which is about half a second at full load.
 
 ResultT = TypeVar("ResultT")
@@ -106,7 +111,14 @@ class QuorumStore:
         """A quorum confirms every read, whatever `confirm` is."""
         if any(key_range.limit < 0 for key_range in ranges):
             raise ValueError("KeyRange.limit must not be negative")
+        if len(ranges) <= MIN_RANGES_PER_PART:
+            return await self._read_pages(ranges, revision)
+        # Each page of a part needs a round trip, during which the nodes serve the other parts.
+        part_size = max(math.ceil(len(ranges) / MAX_CONCURRENT_PARTS), MIN_RANGES_PER_PART)
+        reads = (self._read_pages(part, revision) for part in split_sequence(ranges, part_size))
+        return list(itertools.chain(*await asyncio.gather(*reads)))
 
+    async def _read_pages(self, ranges: Sequence[KeyRange], revision: int) -> list[list[Item]]:
         def build_request(query_id: int, is_spare: bool) -> Message:
             return messages.Read(query_id, revision, read.get_next_ranges(), digest_only=is_spare)
 

@@ -1,0 +1,55 @@
+"""A load of many sessions overlaps its round trips, and background reads wait for it."""
+
+import asyncio
+
+from splitserve.tokenlog.log import MAX_CONCURRENT_READS, READ_GROUP_SIZE
+from splitserve.tokenlog.quorum.client import MAX_CONCURRENT_PARTS, QuorumStore
+from splitserve.tokenlog.quorum.messages import ReadPage
+from splitserve.tokenlog.store import Item, KeyRange
+from tests.tokenlog.harness import create_entry, run_coordinator
+
+
+class ConcurrencyRecorder:
+    def __init__(self, function):
+        self.max_call_count = self._call_count = 0
+        self._function = function
+
+    async def __call__(self, *arguments):
+        self._call_count += 1
+        self.max_call_count = max(self.max_call_count, self._call_count)
+        result = await self._function(*arguments)
+        self._call_count -= 1
+        return result
+
+
+async def test_large_read_has_concurrent_queries_and_keeps_its_order():
+    async def answer_query(build_request, _):
+        await asyncio.sleep(0)
+        ranges = build_request(1, False).ranges[:50]
+        return ReadPage([[Item(item.start, b"", 1)] for item in ranges], is_truncated=False)
+
+    store = QuorumStore(["127.0.0.1:1"], "test", None)  # It is never connected.
+    recorder = store._run_query = ConcurrencyRecorder(answer_query)
+    keys = [b"%d" % index for index in range(1001)]
+    results = await store.read_ranges(list(map(KeyRange.from_key, keys)), revision=1)
+    assert [item.key for (item,) in results] == keys
+    assert recorder.max_call_count == MAX_CONCURRENT_PARTS > 1
+
+
+async def test_pages_load_concurrently_and_before_background_reads(store):
+    def record_page(page, sessions):
+        results.extend((session_id, session_id in sessions) for session_id in page)
+
+    session_ids = [f"session-{tag}" for tag in range(6 * READ_GROUP_SIZE + 1)]
+    stored_tags = range(1, len(session_ids), 20)
+    results = []
+    async with run_coordinator(store) as leader:
+        await leader.commit_entries(*(create_entry(tag, 4) for tag in stored_tags))
+        recorder = leader.log.load_sessions = ConcurrencyRecorder(leader.log.load_sessions)
+        load = asyncio.create_task(leader.log.load_session_pages(session_ids, record_page))
+        await asyncio.sleep(0)
+        await leader.log.wait_for_client_loads()
+        load.result()
+    expected = [(session_id, tag in stored_tags) for tag, session_id in enumerate(session_ids)]
+    assert sorted(results) == sorted(expected)
+    assert recorder.max_call_count == MAX_CONCURRENT_READS > 1
