@@ -36,6 +36,9 @@ class ChannelTable:
     def get_subscribers(self, tag: int) -> list[Channel]:
         return self._subscribers.get(tag, [])
 
+    def has_subscribers(self, tag: int) -> bool:
+        return tag in self._subscribers
+
     def get_subscribed_tag(self, channel: Channel) -> int | None:
         return self._subscribed_tags.get(channel)
 

@@ -167,7 +167,7 @@ class SessionTable:
 
     def sweep_sessions(self) -> None:
         """Report pauses, unload sessions without a client and refuse what the log cannot take."""
-        for session in list(self._sessions_by_tag.values()):
+        for session in self._record_progress():
             if session.state is not SessionState.DELETED:
                 self._sweep_session(session)
         while self._delayed_erasures and self._delayed_erasures[0][0] <= self._clock.now:
@@ -346,14 +346,24 @@ class SessionTable:
     def _is_attached(self, tag: int) -> bool:
         delivery = self._deliveries[tag]
         is_replying = delivery.pending_reply_count or delivery.opening_channel
-        return bool(is_replying or self._channels.get_subscribers(tag))
+        return bool(is_replying or self._channels.has_subscribers(tag))
+
+    def _record_progress(self) -> list[Session]:
+        """Return all sessions but those that have delivered a token since the last call."""
+        now, positions, sessions = self._clock.now, self._positions, []
+        for tag, delivery in self._deliveries.items():
+            if positions[tag] != delivery.swept_position:
+                delivery.swept_position, delivery.progressed_at = positions[tag], now
+                delivery.pause_reason = None  # Each token tells its subscribers so.
+                if self._channels.has_subscribers(tag):
+                    delivery.attached_at = now
+                    continue
+            sessions.append(self._sessions_by_tag[tag])
+        return sessions
 
     def _sweep_session(self, session: Session) -> None:
         now, delivery = self._clock.now, self._deliveries[session.tag]
         position = self._positions[session.tag]
-        if position != delivery.swept_position:
-            delivery.swept_position, delivery.progressed_at = position, now
-            delivery.pause_reason = None  # Each token tells its subscribers so.
         if session.state is SessionState.OPENING:
             has_scheduler = session in self._admission.running
             timeout_s = self._clock.timeouts.opening_reply_s
