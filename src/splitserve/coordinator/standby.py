@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import functools
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from splitserve.coordinator.election.worker_probe import WorkerProbe
 from splitserve.coordinator.schedulers.process_pool import ShadowPool
@@ -22,6 +22,12 @@ FETCH_INTERVAL_S = 0.1
 FETCH_INTERVAL_PER_SESSION_S = 1e-4  # A fetch visits every session, so many make it less frequent.
 IDLE_FETCH_INTERVAL_S = 0.5
 INDEX_PAGE_SIZE = 32  # Per group and fetch, which bounds the load on an active coordinator.
+
+
+class _ShadowRequest(NamedTuple):
+    group_index: int
+    shadow: ShadowClient
+    tags: list[int]
 
 
 class Standby:
@@ -62,8 +68,7 @@ class Standby:
                 if follower.cluster_state and follower.cluster_state != self._cluster_state:
                     self._apply_cluster_state(follower.cluster_state)
                 self.pool.follow_groups(self._groups)
-                for index, shadow in list(self.pool.shadows.items()):
-                    await self._send_requested_sessions(index, shadow)
+                await self._send_requested_sessions()
             self._discount_weight_transfers()
             is_idle = follower.is_log_idle and self.is_ready
             interval_s = max(
@@ -81,14 +86,27 @@ class Standby:
             self._sent_weight_bytes = self._model_store.sent_bytes
             self._probe.clear_samples()
 
-    async def _send_requested_sessions(self, index: int, shadow: ShadowClient) -> None:
-        await self._wait_for_client_loads()
+    async def _send_requested_sessions(self) -> None:
+        """A load takes three queries however small it is, so groups share one."""
+        requests: list[_ShadowRequest] = []
+        for index, shadow in list(self.pool.shadows.items()):
+            tags = shadow.take_requested_tags(INDEX_PAGE_SIZE, self.follower.is_running)
+            requests.append(_ShadowRequest(index, shadow, tags))
+            if sum(len(request.tags) for request in requests) >= INDEX_PAGE_SIZE:
+                await self._answer_requests(requests)
+                requests.clear()
+                await self._wait_for_client_loads()
+        await self._answer_requests(requests)
+
+    async def _answer_requests(self, requests: list[_ShadowRequest]) -> None:
         follower = self.follower
-        tags = shadow.take_requested_tags(INDEX_PAGE_SIZE, follower.is_running)
-        sessions = await follower.load_sessions(tags)
-        if self.pool.shadows.get(index) is shadow:  # Otherwise it is a scheduler by now.
-            for command in shadow.build_commands(tags, sessions, follower.is_running):
-                self.pool.send_message(index, CommandBatch([command]))
+        all_tags = dict.fromkeys(tag for request in requests for tag in request.tags)
+        loaded = {stored.tag: stored for stored in await follower.load_sessions(list(all_tags))}
+        for index, shadow, tags in requests:
+            if self.pool.shadows.get(index) is shadow:  # Otherwise it is a scheduler by now.
+                sessions = [loaded[tag] for tag in tags if tag in loaded]
+                for command in shadow.build_commands(tags, sessions, follower.is_running):
+                    self.pool.send_message(index, CommandBatch([command]))
 
     def _apply_cluster_state(self, cluster_state: bytes) -> None:
         self._cluster_state = cluster_state

@@ -34,6 +34,7 @@ logger = logging.getLogger(__name__)
 
 TAKEOVER_LOG_DELAY_S = 3.0
 MIN_LOAD_INTERVAL_S = 0.025  # Each new session needs a lookup, so those of a burst share a request.
+MAX_RESUME_PAGE_SIZE = 140  # The workers' handshakes and the log's heartbeats run between pages.
 
 
 class HandoverError(Exception):
@@ -248,7 +249,9 @@ class LeaderTerm:
     async def _load_sessions(self) -> None:
         """Load the interrupted answers at once, and other sessions as the core requests them."""
         interrupted = await self._log.take_interrupted_sessions()
-        for page in split_sequence(interrupted, MAX_BATCH_LENGTH):
+        # A page costs one frame to each group.
+        page_size = min(MAX_BATCH_LENGTH * max(len(self._groups), 1), MAX_RESUME_PAGE_SIZE)
+        for page in split_sequence(interrupted, page_size):
             sessions = {session.request.session_id: session for session in page}
             requested_ids = self._requested_session_ids
             self._requested_session_ids = [item for item in requested_ids if item not in sessions]
