@@ -1,12 +1,15 @@
 """A load of many sessions overlaps its round trips, and background reads wait for it."""
 
 import asyncio
+import random
 
 from splitserve.tokenlog.log import MAX_CONCURRENT_READS, READ_GROUP_SIZE
 from splitserve.tokenlog.quorum.client import MAX_CONCURRENT_PARTS, QuorumStore
-from splitserve.tokenlog.quorum.messages import ReadPage
+from splitserve.tokenlog.quorum.messages import Read, ReadPage, ReadResult
+from splitserve.tokenlog.quorum.replica import Replica
 from splitserve.tokenlog.store import Item, KeyRange
 from tests.tokenlog.harness import create_entry, run_coordinator
+from tests.tokenlog.quorum.memory_disk import MemoryDisk
 
 
 class ConcurrencyRecorder:
@@ -36,6 +39,21 @@ async def test_large_read_has_concurrent_queries_and_keeps_its_order():
     assert recorder.max_call_count == MAX_CONCURRENT_PARTS > 1
 
 
+def test_resent_query_replaces_its_queued_copy():
+    def record_reply(receiver, message):
+        if isinstance(message, ReadResult):
+            replies.append((receiver, message.query_id, message.page is not None))
+
+    replies, options = [], {"is_trusted": True, "may_create": lambda: True}
+    replica = Replica("node", [], MemoryDisk(), record_reply, random.Random(0), 0, **options)
+    for sender, query_id, digest_only in [("a", 1, True), ("b", 1, True), ("a", 1, False)]:
+        replica.handle_message(sender, Read(query_id, 0, [KeyRange(b"a", b"b")], digest_only), 0)
+    replica.finish_batch(0)
+    while replica.serve_next_query(0):
+        pass
+    assert replies == [("a", 1, True), ("b", 1, False)]
+
+
 async def test_pages_load_concurrently_and_before_background_reads(store):
     def record_page(page, sessions):
         results.extend((session_id, session_id in sessions) for session_id in page)
@@ -48,8 +66,9 @@ async def test_pages_load_concurrently_and_before_background_reads(store):
         recorder = leader.log.load_sessions = ConcurrencyRecorder(leader.log.load_sessions)
         load = asyncio.create_task(leader.log.load_session_pages(session_ids, record_page))
         await asyncio.sleep(0)
-        await leader.log.wait_for_client_loads()
-        load.result()
+        assert leader.log.has_urgent_reads
+        await load
+        assert not leader.log.has_urgent_reads
     expected = [(session_id, tag in stored_tags) for tag, session_id in enumerate(session_ids)]
     assert sorted(results) == sorted(expected)
     assert recorder.max_call_count == MAX_CONCURRENT_READS > 1

@@ -61,7 +61,7 @@ class Standby:
     async def run(self) -> NoReturn:
         follower = self.follower
         while True:
-            await self._wait_for_client_loads()
+            await self._wait_for_urgent_reads()
             # A leader reads whatever is missing, and reports these errors.
             with contextlib.suppress(StoreError, DamagedRecordError):
                 await follower.fetch_commits()
@@ -76,9 +76,9 @@ class Standby:
             )
             await asyncio.sleep(IDLE_FETCH_INTERVAL_S if is_idle else interval_s)
 
-    async def _wait_for_client_loads(self) -> None:
-        if self.active_log:
-            await self.active_log.wait_for_client_loads()
+    async def _wait_for_urgent_reads(self) -> None:
+        while self.active_log and self.active_log.has_urgent_reads:
+            await asyncio.sleep(FETCH_INTERVAL_S)
 
     def _discount_weight_transfers(self) -> None:
         """Sending weights would delay any leader's probes, so it is no reason for a takeover."""
@@ -95,7 +95,7 @@ class Standby:
             if sum(len(request.tags) for request in requests) >= INDEX_PAGE_SIZE:
                 await self._answer_requests(requests)
                 requests.clear()
-                await self._wait_for_client_loads()
+                await self._wait_for_urgent_reads()
         await self._answer_requests(requests)
 
     async def _answer_requests(self, requests: list[_ShadowRequest]) -> None:

@@ -113,6 +113,11 @@ class TokenLog:
         self._is_scanned = asyncio.Event()
         self._read_semaphore = asyncio.Semaphore(MAX_CONCURRENT_READS)
 
+    @property
+    def has_urgent_reads(self) -> bool:
+        """Whether a background read would delay many sessions that clients are waiting for."""
+        return self._loading_id_count > READ_GROUP_SIZE or not self._is_recovered.is_set()
+
     def reserve_space(self, request: SessionRequest, usage: StoreUsage) -> str | None:
         """Reserve space for a new session and its longest answer, or return why there is none."""
         return self._catalog.space.reserve_space(build_index(request), usage, self._get_time())
@@ -194,11 +199,6 @@ class TokenLog:
         finally:
             self._loading_id_count -= len(session_ids)
 
-    async def wait_for_client_loads(self) -> None:
-        """Call this before a background read, which would delay sessions that clients wait for."""
-        while self._loading_id_count > READ_GROUP_SIZE:
-            await asyncio.sleep(SCAN_PAUSE_S)
-
     async def load_tagged_sessions(self, tags: Sequence[int]) -> list[StoredSession]:
         """Like `load_sessions`, but by tag."""
         await self._is_recovered.wait()
@@ -275,7 +275,8 @@ class TokenLog:
         # In a fixed order, terms shorter than the scan would never expire the last buckets.
         buckets = random.Random(self._leader.epoch).sample(range(BUCKET_COUNT), BUCKET_COUNT)
         for prefix in map(self._keys.get_index_prefix, buckets):
-            await self.wait_for_client_loads()
+            while self.has_urgent_reads:
+                await asyncio.sleep(SCAN_PAUSE_S)
             async for item in self._scan_prefix(prefix, SCAN_PAGE_SIZE):
                 with skip_damaged_session():
                     record = decode_record(item.key, item.value, IndexRecord)

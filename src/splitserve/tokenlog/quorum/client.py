@@ -37,7 +37,7 @@ HEALTH_TIMEOUT_S = 0.35
 READ_TIMEOUT_S = 3.0
 RESEND_INTERVAL_S = 0.5
 WARNING_INTERVAL_S = 5.0
-MAX_CONCURRENT_PARTS = 4  # Of one read. A node's queue must drain within `RESEND_INTERVAL_S`.
+MAX_CONCURRENT_PARTS = 4  # Of one read. A node's queue must drain within `READ_TIMEOUT_S`.
 MIN_RANGES_PER_PART = 64
 MAX_HEALTHY_LAG = 50  # Revisions, which is about half a second at full load.
 

@@ -123,7 +123,7 @@ class Replica:
                 case messages.Commit() if self.is_voter:
                     self._learn_commit(message.position, now)
                 case messages.Read():
-                    self._queries.append((now + QUERY_TIMEOUT_S, sender, message))
+                    self._queue_read(sender, message, now)
                 case _:
                     self._handle_peer_message(sender, message, now)
 
@@ -181,6 +181,14 @@ class Replica:
         """Return whether the rows are current."""
         self._history.add_undo_records(self._storage.update_rows())
         return self._storage.has_current_rows
+
+    def _queue_read(self, sender: Hashable, read: messages.Read, now: float) -> None:
+        """A resent query replaces its queued copy, or a backlog would multiply itself."""
+        for index, (deadline, queued_sender, queued) in enumerate(self._queries):
+            if queued.query_id == read.query_id and queued_sender == sender:
+                self._queries[index] = deadline, sender, read
+                return
+        self._queries.append((now + QUERY_TIMEOUT_S, sender, read))
 
     def _serve_next_read(self) -> bool:
         for index, (_, sender, query) in enumerate(self._queries if self.is_voter else ()):
