@@ -66,7 +66,7 @@ by again for 2.5 s when the log reported its saturated successor as silent. It h
 resumed at about 220 a second. For 131 of them, over 10 s passed without a reported pause, which violates P5; three more
 gaps exceeded P3's limit. Requests that waited for their session's load were silent for over 7 s.
 A standby that waits 1.2 s longer while it lacks over 256 running sessions was built and not merged (branch
-`cold-standby-delay`). It makes the trigger rarer, prolongs a real loss, and reports no pause either. **The violation is open.**
+`cold-standby-delay`). It makes the trigger rarer, prolongs a real loss, and reports no pause either. The violation was [fixed later](cold-takeover.md).
 
 First tokens are bound by the rows that a group computes, as [before](skewed-first-tokens.md). In `benchmarks.balancer_model`
 at 7,000 rows a second, an aging of 2, 0.5, 0.2 and 0 ms per token gave first turns a p99 of 7.7, 6.9, 6.7 and 6.9 s, and
