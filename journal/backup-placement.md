@@ -43,6 +43,21 @@ lowered it from 2.4 s. No rejoin or drain stalled a session for more than 0.24 s
 On six workers, the five survivors are full to the last layer, so nothing can move after a scattered recovery
 without a second stall. `mixed` and `wide` therefore add no helper there.
 
+## The comparison with faster merges
+
+The same command, after [the routes after a failure](ring-routes-after-a-failure.md) changed:
+
+| Workers | Stall limit, s | Layout | Stall, s | Healthy, tokens/s | One down | Restored, s |
+|--:|--:|---|--:|--:|--:|--:|
+| 7 | 3 | `neighbours` | 3.11 | 20.2 | 19.8 | 10 |
+| 7 | 3 | **`mixed`** | 2.20 | 19.8 | 20.0 | 12 |
+| 7 | 3 | `wide` | 1.43 | 18.9 | 18.5 | 21 |
+| 8 | 2 | `neighbours` | 1.94 | 20.6 | 20.5 | 8 |
+| 8 | 2 | **`mixed`** | 1.38 | 20.5 | 20.6 | 10 |
+| 8 | 2 | `wide` | 0.85 | 18.9 | 19.6 | 16 |
+
+`mixed` stays the default. `neighbours` misses one limit and has no margin on the other, and `wide` costs 5 to 8% of the healthy rate.
+
 ## The healthy rate of seven workers
 
 `mixed` misses 20 tokens/s in the model. Its rate varies from 19.5 to 19.8 between runs, and none of these closed the

@@ -121,6 +121,7 @@ Seven workers reproduced it. These runs shared the host with other work, and the
 What remains is the `mixed` layout's cost. After a stall of 2.0 to 2.3 s, the third worker runs two ranges, so its link
 carries the activations twice and allows about 12 tokens/s. That lasts for 4 to 8 s: all memories are full, so up to nine layers
 must move one after the other before the stray ones fit. The returning worker's catch-up then costs a further 2 tokens/s.
+That period has since [fallen to about 1.3 s](ring-routes-after-a-failure.md).
 
 In one of two runs, five workers lagged briefly behind that link. The move's target was planned again, and a running load
 was lost, which cost 1.6 s. Keeping the target through a small lag was built and not kept: the lag did not occur in
