@@ -73,7 +73,17 @@ time on the shared host, with 600 sessions and every token checked:
 
 The later version also has other changes to the scheduler. With five groups, the host could not carry the benchmark. The old
 code's one run, at a load average of 40, had no unplanned takeover. The new code's two runs, at 57 and 62, had one and seven.
-In all three, the cold takeover was incomplete after 8 s. **Nothing was measured with 2,000 running sessions.**
+In all three, the cold takeover was incomplete after 8 s.
+
+On the idle host, ten groups with 2,000 running sessions had no unplanned takeover in either version. One run each:
+
+| | Before (d2c8647) | After (64cd2b0) |
+|---|--:|--:|
+| Main process at 42,700 tokens/s, µs per token | 15.6 | 16.1 |
+| Warm takeover: median and worst gap, s | 1.25, 2.28 | 0.82, 1.20 |
+| Cold takeover: median and worst gap, s | Not in that benchmark | 2.77, 4.34 |
+
+**The CPU time per token did not fall, and the warm takeover still misses its target of 1 s.**
 
 Not tried: fewer commits, which cost a frame per log node and gateway 75 times a second at 600 sessions; and preparing each
 session's token array and request digest on the standby, which each had 8% of a warm takeover's samples.

@@ -23,6 +23,7 @@ from tests.simulation.model import VOCAB_SIZE, compute_logprobs, generate_refere
 
 CONTEXT_LENGTH = 128
 PROMISED_STALL_S = 10
+POOL_POLL_INTERVAL_S = 0.01
 
 
 def choose_sampling(rng):
@@ -56,7 +57,7 @@ class SimulatedClient(Process):
         self._token_at = None
         self._is_paused = False
         self._resumed_position = None  # Of the first reply after its own disconnection.
-        self._has_disconnected = self._is_queued = False
+        self._has_disconnected = self._is_queued = self._is_polling_pools = False
         self.call_later(self._rng.uniform(0, 0.3), self.start_turn)
 
     @property
@@ -167,7 +168,7 @@ class SimulatedClient(Process):
         check_promise(self._received == self._expected[:position], "P1: a token is wrong")
         if self._command_type is not FinishSession:  # Only a subscription gets log probabilities.
             self._check_logprobs(token_ids, position, status.logprobs or b"")
-        self._exclude_queue_time(position, status)
+        self._track_queue_time(position, status)
         if token_ids:
             gap_s = self.engine.now - (self._token_at or self.engine.now)
             check_promise(gap_s < PROMISED_STALL_S or self._is_paused, "P5: a silent stall")
@@ -183,14 +184,30 @@ class SimulatedClient(Process):
         elif self._command_type in (OpenSession, GetSession):
             self._interrupt_randomly()
 
-    def _exclude_queue_time(self, position, status):
+    def _track_queue_time(self, position, status):
+        self._is_queued = position == self._resumed_position and status.pause_reason == QUEUED
+        if self._is_queued and not self._is_polling_pools:
+            self._is_polling_pools = True
+            self.call_later(POOL_POLL_INTERVAL_S, self._exclude_queue_time)
+
+    def _exclude_queue_time(self):
         """A client that disconnects releases its KV blocks, so it may be queued like a new one.
 
-        Only that wait is no stall, and only while the stream reports it.
+        That wait is no stall while the stream reports it and every group serves with a full pool.
         """
-        if self._is_queued and self._token_at:
-            self._token_at = self.engine.now
-        self._is_queued = position == self._resumed_position and status.pause_reason == QUEUED
+        self._is_polling_pools = self._is_queued
+        if self._is_queued:
+            if self._token_at and self._are_all_pools_full():
+                self._token_at = min(self._token_at + POOL_POLL_INTERVAL_S, self.engine.now)
+            self.call_later(POOL_POLL_INTERVAL_S, self._exclude_queue_time)
+
+    def _are_all_pools_full(self):
+        core = self._world.leader.core
+        block_count = CONTEXT_LENGTH // self._world.placement.block_size
+        return core is not None and all(
+            group.is_serving and not group.capacity.can_fit(block_count, 0)
+            for group in core.sessions.groups.values()
+        )
 
     def _check_logprobs(self, token_ids, position, logprobs):
         first_row = len(self.request.prompt) // 4 - 1 + position - len(token_ids)
