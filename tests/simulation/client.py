@@ -1,6 +1,7 @@
 """One user behind a gateway. It checks every message against the promises."""
 
 import itertools
+import math
 from array import array
 
 from splitserve.coordinator.interface import GatewayDisconnected, GatewayMessage
@@ -24,6 +25,7 @@ from tests.simulation.model import VOCAB_SIZE, compute_logprobs, generate_refere
 CONTEXT_LENGTH = 128
 PROMISED_STALL_S = 10
 POOL_POLL_INTERVAL_S = 0.01
+MAX_TOKEN_TIME_S = 0.2  # Of a session that counts as advancing.
 
 
 def choose_sampling(rng):
@@ -43,6 +45,7 @@ class SimulatedClient(Process):
         self.request = None
         self.token_count = 0
         self.max_gap_s = 0.0
+        self.advanced_at = -math.inf
         self.refusal_count = 0
         self._world = world
         self._rng = world.rng
@@ -73,6 +76,14 @@ class SimulatedClient(Process):
                 fields = self.request.session_id, self.request.tenant, True, self._known_digest
                 command = GetSession(self._channel, *fields, len(self._received))
             self._send_event(GatewayMessage(self._index, command))
+
+    def disconnect(self):
+        self._close_channel()
+        self._has_disconnected = True
+        self._send_event(GatewayDisconnected(self._index))
+
+    def resume_session(self):
+        self._send_session_command(GetSession, True)
 
     def report_pause(self):
         """A gateway reports a pause by itself while it has no coordinator."""
@@ -173,7 +184,7 @@ class SimulatedClient(Process):
             gap_s = self.engine.now - (self._token_at or self.engine.now)
             check_promise(gap_s < PROMISED_STALL_S or self._is_paused, "P5: a silent stall")
             self.max_gap_s, self._token_at = max(self.max_gap_s, gap_s), self.engine.now
-            self._is_paused = False
+            self._is_paused, self.advanced_at = False, self.engine.now
         self._is_paused |= status.pause_reason is not None
         if status.finish_reason:
             is_cancelled = status.finish_reason == "cancelled"
@@ -193,21 +204,26 @@ class SimulatedClient(Process):
     def _exclude_queue_time(self):
         """A client that disconnects releases its KV blocks, so it may be queued like a new one.
 
-        That wait is no stall while the stream reports it and every group serves with a full pool.
+        That wait is no stall while the stream reports it and advancing sessions fill the pools.
         """
         self._is_polling_pools = self._is_queued
         if self._is_queued:
-            if self._token_at and self._are_all_pools_full():
+            if self._token_at and self._are_pools_full():
                 self._token_at = min(self._token_at + POOL_POLL_INTERVAL_S, self.engine.now)
             self.call_later(POOL_POLL_INTERVAL_S, self._exclude_queue_time)
 
-    def _are_all_pools_full(self):
-        core = self._world.leader.core
-        block_count = CONTEXT_LENGTH // self._world.placement.block_size
-        return core is not None and all(
-            group.is_serving and not group.capacity.can_fit(block_count, 0)
-            for group in core.sessions.groups.values()
+    def _are_pools_full(self):
+        """Use only what clients observe, because a fault can distort the coordinator's counts."""
+        placement, min_time = self._world.placement, self.engine.now - MAX_TOKEN_TIME_S
+        clients = [c for c in self._world.clients if c is self or c.advanced_at > min_time]
+        block_count = sum(
+            math.ceil(
+                (len(c.request.prompt) // 4 + c.request.max_tokens - 1) / placement.block_size
+            )
+            for c in clients
+            if c.request
         )
+        return block_count > placement.block_count * placement.topology.group_count
 
     def _check_logprobs(self, token_ids, position, logprobs):
         first_row = len(self.request.prompt) // 4 - 1 + position - len(token_ids)
@@ -224,7 +240,5 @@ class SimulatedClient(Process):
         elif action == "delete":
             self._send_session_command(DeleteSession)
         elif action == "disconnect":
-            self._close_channel()
-            self._has_disconnected = True
-            self._send_event(GatewayDisconnected(self._index))
-            self.call_later(self._rng.uniform(0, 1.5), self._send_session_command, GetSession, True)
+            self.disconnect()
+            self.call_later(self._rng.uniform(0, 1.5), self.resume_session)
