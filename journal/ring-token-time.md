@@ -93,6 +93,13 @@ them in memory, a failover would read only KV, and take 0.25 s less.
 **The rates missed their targets of 20 and 17 tokens/s.** Windows of 3 s gave 15.2 to 19.8 while healthy (median 17.1), and
 13.0 to 19.3 with one worker down (median 16.5). The run did not record stolen time, so the benchmark now does.
 
+## Eight workers, every victim
+
+One run of `python -m benchmarks.ring_failover --workers 8`, with the workers' run queue and before 61e5dc9, stalled for
+1.44 to 1.56 s, and for 4.93 s with disks of 0.5 GB/s. `plan` has 1.4 and 4.8. A rejoin stalled for at most 293 ms, and
+redundancy returned within 17 s. All 582,393 tokens were correct. **The rates missed their targets:** 14.9 to 18.1 tokens/s
+while healthy, and 12.5 to 16.4 with one worker down.
+
 ## The same faults on a second machine
 
 The guess was that a noisy host caused the low rates. Commit bfec225 therefore ran once per size on another virtual
