@@ -72,6 +72,13 @@ at the profile's rate, and an unqueued first token 0.31 to 0.42 s.
 With the partial block, the full run of 120 conversations had no wrong token, queued no request, and had a first token of
 0.73 s at p95. It stored 31 GB: 0.19 GB per conversation for both replicas, and 8 GB of weights and checkpoints.
 
+## 200 conversations
+
+One run of 300 s at 64cd2b0 had contexts of 6,000 to 7,000 tokens at the start, a median think time of 135 s and a worker
+crash. All 100,836 tokens were correct, and the worst stall was 176 ms. **The first token took 1.48 s at p95, which misses
+the goal of 1 s.** Of 569 turns, 22 reported a pause. The think time keeps the arrival rate of the run with 120, so the rate
+alone does not explain the difference. It was not traced.
+
 ## Not solved
 
 A ring loads a conversation into its backups on disk too, one block per tick, before the session starts. That keeps

@@ -277,3 +277,18 @@ after 3,250 tokens in 80 s.
 The prompt still takes about three times as long as without a limit, or more, where two would be the bound. Aiming at all of the
 permitted excess instead of 0.8 of it was rejected: in the model it saved at most 5%, and lowered the share from 0.63 to
 0.57. Steps of seven to eleven rows still take two passes.
+
+## On an idle host
+
+`python -m benchmarks.long_prompt --model HuggingFaceTB/SmolLM2-1.7B-Instruct` at 64cd2b0, in the order of the runs:
+
+| Setting | Tokens/s before | Share kept | Worst gap, token times | First token, s |
+|--:|--:|--:|--:|--:|
+| 0 | 5.54 | 0.23 | 7.85 | 33.6 |
+| 0.5 | 7.09 | 0.62 | 2.80 | 83.1 |
+| 0 | 6.43 | 0.13 | 11.3 | 26.9 |
+| 0.5 | 6.23 | 0.63 | 2.96 | 73.0 |
+| 0 | 6.99 | 0.12 | 11.6 | 26.0 |
+| 0.5 | 6.25 | 0.66 | 2.57 | 113 |
+
+Both goals hold in all three runs, the gap narrowly. The prompt takes 2.5 to 4.3 times as long.
