@@ -52,7 +52,8 @@ The first guess, that this would fix the simulation, was wrong: the pool was ful
 fault, 2 of 80 seeds failed the same check, so it did not measure a fault's stall. The simulated client now excludes
 the time from its own resume to its next token, and only while the stream says that it is queued. A second reading found
 that a fault could hide behind that reason, and a third that it could hide behind the coordinator's count of free blocks.
-The sessions that other clients see advancing must therefore also fill the pools.
+The sessions that other clients see advancing must therefore also fill the pools. That count still includes a shared
+prefix once per session, so it can excuse a wait beside a few free blocks.
 
 ## Not solved
 
