@@ -77,7 +77,8 @@ With the partial block, the full run of 120 conversations had no wrong token, qu
 One run of 300 s at 64cd2b0 had contexts of 6,000 to 7,000 tokens at the start, a median think time of 135 s and a worker
 crash. All 100,836 tokens were correct, and the worst stall was 176 ms. **The first token took 1.48 s at p95, which misses
 the goal of 1 s.** Of 569 turns, 22 reported a pause. The think time keeps the arrival rate of the run with 120, so the rate
-alone does not explain the difference. It was not traced.
+alone does not explain the difference. It was not traced. The same commit gave 120 conversations a p95 of 1.01 s, where the
+earlier run with another seed had 0.73 s.
 
 ## Not solved
 

@@ -85,8 +85,8 @@ byte verified. The direct rate is measured before each round.
 
 Four threads that hashed 100 kB pages used one core between them, because each page passes on the GIL. The loader
 needs about 0.4 s of CPU time per GB. Its threads waited for a core two to three times as long as they ran, so the
-host's load limits these figures. Polls took up to 25 ms in the last run. The target of 80% in every round is not
-shown yet.
+host's load limits these figures. Polls took up to 25 ms in the last run. On an idle host, five rounds of three layers at 64cd2b0
+reached 97, 82, 94, 84 and 82% of the direct rate, or 3.2 to 3.7 GB/s on 1.4 cores.
 
 Under the profile's cap, the largest loads of four failovers in `seven_workers.json` read 171 to 189 MB in 2.21 to
 2.42 s, which is 97 to 99% of the cap.
