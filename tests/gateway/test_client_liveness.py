@@ -1,6 +1,7 @@
 """Which probe results make `splitserve.client` leave a gateway."""
 
 import asyncio
+import contextlib
 
 import pytest
 
@@ -30,3 +31,23 @@ async def test_gateway_is_left_only_if_another_responds_and_it_does_not(
     monitor = LivenessMonitor(None, "own", list(results))
     monkeypatch.setattr(monitor, "_probe_gateway", probe_gateway)
     assert await monitor._is_unresponsive() == is_left
+
+
+@pytest.mark.parametrize(
+    ("statuses", "is_left"),
+    [((503, None, 200), True), ((503, 503, None), False), ((200, 200, 200), False)],
+)
+async def test_paused_stream_moves_only_from_an_unavailable_to_a_serving_gateway(
+    monkeypatch, statuses, is_left
+):
+    async def fetch_health(url):
+        return statuses[int(url)]
+
+    monkeypatch.setattr("splitserve.client.liveness.ISOLATION_CHECK_INTERVAL_S", 0)
+    monitor = LivenessMonitor(None, "0", ["0", "1", "2"])
+    monkeypatch.setattr(monitor, "_fetch_health", fetch_health)
+    with pytest.raises(TimeoutError) if is_left else contextlib.nullcontext():
+        async with monitor.limit_wait(60):
+            monitor.record_pause()
+            await asyncio.shield(monitor._isolation_check)
+    await monitor.close()

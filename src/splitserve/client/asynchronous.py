@@ -154,6 +154,8 @@ class AsyncClient:
                 while (output := await read_output(response, monitor)).finish_reason is None:
                     path, body = _get_stream_path(output.session_id, output.position), None
                     retries.failure_count = 0
+                    if output.pause_reason:
+                        monitor.record_pause()
                     yield output
                 final_output = output
                 while usage := await read_usage(response, monitor):

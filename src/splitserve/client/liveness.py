@@ -2,6 +2,7 @@
 
 Silence alone proves nothing, so the client asks for `/health`. It gives a gateway up only when that
 gets no response although another gateway's does. Any HTTP status counts as a response.
+A gateway that is cut off from the cluster is not silent, so a paused stream compares the statuses.
 """
 
 import asyncio
@@ -16,6 +17,7 @@ CHECK_INTERVAL_S = 0.05
 # Waits are counted in intervals, so that a pause of this process is not taken for the gateway's.
 COMPARISON_INTERVAL_COUNT = 2  # After another gateway has responded.
 PROBE_TIMEOUT_S = 2.0
+ISOLATION_CHECK_INTERVAL_S = 0.5
 
 
 class LivenessMonitor:
@@ -28,6 +30,7 @@ class LivenessMonitor:
         self._timeouts: set[asyncio.Timeout] = set()
         self._silent_since = 0.0
         self._task: asyncio.Task[None] | None = None
+        self._isolation_check: asyncio.Task[None] | None = None
 
     @contextlib.asynccontextmanager
     async def limit_wait(self, timeout_s: float) -> AsyncIterator[None]:
@@ -44,10 +47,26 @@ class LivenessMonitor:
                 self._timeouts.discard(timeout)
         self._silent_since = time.monotonic()
 
+    def record_pause(self) -> None:
+        if self._other_urls and (self._isolation_check is None or self._isolation_check.done()):
+            self._isolation_check = asyncio.create_task(self._check_isolation())
+
     async def close(self) -> None:
-        if self._task is not None:
-            self._task.cancel()
-            await asyncio.wait([self._task])
+        for task in filter(None, (self._task, self._isolation_check)):
+            task.cancel()
+            await asyncio.wait([task])
+
+    async def _check_isolation(self) -> None:
+        is_unavailable = await self._fetch_health(self._url) == 503
+        others = map(self._fetch_health, self._other_urls)
+        if is_unavailable and 200 in await asyncio.gather(*others):
+            self._expire_waits()
+        await asyncio.sleep(ISOLATION_CHECK_INTERVAL_S)
+
+    def _expire_waits(self) -> None:
+        for timeout in self._timeouts:
+            if not timeout.expired():
+                timeout.reschedule(0)
 
     async def _watch_gateway(self) -> None:
         while self._timeouts:
@@ -56,9 +75,7 @@ class LivenessMonitor:
                 await asyncio.sleep(delay_s)
                 continue
             if await self._is_unresponsive() and self._silent_since == silent_since:
-                for timeout in self._timeouts:
-                    if not timeout.expired():
-                        timeout.reschedule(0)
+                self._expire_waits()
             self._silent_since = time.monotonic()
 
     async def _is_unresponsive(self) -> bool:
@@ -83,6 +100,9 @@ class LivenessMonitor:
                 task.cancel()
 
     async def _probe_gateway(self, url: str) -> bool:
+        return await self._fetch_health(url) is not None
+
+    async def _fetch_health(self, url: str) -> int | None:
         try:
             async with (
                 asyncio.timeout(PROBE_TIMEOUT_S),
@@ -90,8 +110,8 @@ class LivenessMonitor:
             ):
                 await response.read()
         except (aiohttp.ClientError, TimeoutError):
-            return False
-        return True
+            return None
+        return response.status
 
 
 def _has_response(probe: asyncio.Task[bool]) -> bool:
