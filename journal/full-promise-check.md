@@ -90,7 +90,8 @@ All are open at 09ecb83.
 1. **Streams stay on an isolated gateway.** It reports `no coordinator is active (0 reachable)` every second, so its
    streams are neither silent nor broken. `splitserve.client` therefore waits, although its other URL serves. 120 streams
    stalled until the partition ended. The gateway did refuse new requests. `splitserve bench` hides this, because its
-   clients change the gateway after 3 s of pause.
+   clients change the gateway after 3 s of pause. The client has since begun to compare the gateways' `/health` during a
+   pause. In one local trial with one-way cuts of 15 s, it moved at the first pause report, with a gap of 65 ms.
 2. **`healthy` does not mean that the weights on disk are intact.** Worker 0 found damaged weights 2 and 6 minutes after
    the state had returned to `healthy`, each time during a failover. Worker 6 did so too. Both stalls of a single
    failure stayed below 3 s, but worker 0 was `loading` for about a minute, with steps up to 8 times slower than its peers'.
