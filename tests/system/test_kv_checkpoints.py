@@ -93,8 +93,10 @@ def test_old_or_damaged_checkpoint_is_not_used(create_cluster, replica_count):
 
     with run_load(cluster, 2, PROMPT_LENGTH, max_stall_s=math.inf) as load:
         wait_for_stored_blocks(cluster, 2 * PROMPT_BLOCK_COUNT)
+        old_blocks = list_stored_blocks(old_checkpoint)
+        wait_until(lambda: old_blocks < list_stored_blocks(path.read_bytes()), "blocks are reused")
         damaged_checkpoint = bytearray(path.read_bytes())
-        assert list_stored_blocks(old_checkpoint) < list_stored_blocks(damaged_checkpoint)
+        assert old_blocks < list_stored_blocks(damaged_checkpoint)
         reboot_with_checkpoint(old_checkpoint)
         reboot_with_checkpoint(old_checkpoint, has_takeover=True)
         # This range has the used slots of layer 0. The used index entries precede it.
